@@ -7,13 +7,14 @@ use std::time::Duration;
 use forklog_cluster::protocol::{
     CheckLocalCopies, GetLoad, LOAD_SAMPLE_INTERVAL, LoadReport, ShardLoad,
 };
-use forklog_cluster::{TrafficClass, change_topology};
+use forklog_cluster::{Cluster, TrafficClass, change_topology, check_split_size};
 use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::{
     Health, NodeObservation, NodeState, Observation, Plan, ShardObservation, Topology,
     TopologyCommand, create_plan,
 };
 use forklog_core::{Growth, NodeId};
+use forklog_kafka::protocol::ResponseError;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -168,6 +169,25 @@ async fn defer_unchecked_moves(
     !deferred.is_empty()
 }
 
+/// Removes the proposals whose parents have too many tails. If a parent does not answer, the split's
+/// driver checks it before the freeze.
+async fn defer_large_splits(cluster: &Cluster, observation: &mut Observation) {
+    let Observation { growth, shards, .. } = observation;
+    let shards = &*shards;
+    let checks = growth.proposals.iter().map(|&proposal| async move {
+        // The planner skips it, and the plan must not wait for its election.
+        if !shards[proposal.parent_id as usize].has_leader {
+            return Some(proposal);
+        }
+        let result = timeout(LOAD_TIMEOUT, check_split_size(cluster, proposal.parent_id)).await;
+        let is_refused =
+            matches!(result, Ok(Err(error)) if error.is(ResponseError::PolicyViolation));
+        (!is_refused).then_some(proposal)
+    });
+    let proposals = futures::future::join_all(Vec::from_iter(checks)).await;
+    growth.proposals = proposals.into_iter().flatten().collect();
+}
+
 pub(crate) async fn plan_placement(
     replica: Arc<CatalogReplica>,
     pin_budget: Arc<PinBudget>,
@@ -205,6 +225,7 @@ pub(crate) async fn plan_placement(
         // A new leader would otherwise give a slow node its leaderships back.
         let is_balancing =
             replica.cluster.config.balancing_enabled && observer.demoted_nodes.is_some();
+        defer_large_splits(&replica.cluster, &mut observation).await;
         let mut plan = create_plan(&map.topology, &observation, is_balancing);
         let is_deferred = defer_unchecked_moves(&replica, &map, &observation, &mut plan).await;
         planned_version = if is_deferred { 0 } else { map.version };

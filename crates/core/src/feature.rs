@@ -159,6 +159,8 @@ define_features! {
     PassAborts since 7,
     /// A split that does not fit moves nothing, and a child imports the bounds that its parent froze.
     AbandonedSplits since 7,
+    /// A shard with more than `max_split_tails` tails is not split.
+    SplitSizeChecks since 7,
     /// A child's leader announces its split to the nodes while the controller does not record it.
     AnnouncedSplits since 7,
     /// The object command `ReplaceManifest`.

@@ -72,6 +72,7 @@ impl ShardService {
                 ReadSegment => transfers::read_segment,
 
                 IsSplitFrozen => split::is_split_frozen,
+                CheckSplitSize => split::check_tail_count,
                 ExportSplit => split::export_split,
                 ListSegmentFiles => split::list_segment_files,
                 CopyParentSegment => split::copy_parent_segment,

@@ -1,6 +1,6 @@
 # A split's freeze could stop production for long
 
-**Found by** a model-written tester: `split_needs_controller` and `fork_tails_prolong_split`. The second is open.
+**Found by** a model-written tester: `split_needs_controller` and `fork_tails_prolong_split`.
 
 ## Without the controller
 
@@ -28,15 +28,26 @@ where it also stays pending, and keep it through later maps until one has it.
 
 **Cause.** Only records are copied ahead. The whole checkpoint is read, sent, filtered and imported after the freeze, and the last page rebuilds the shard in one `apply`.
 
-**Design,** reasoned about and not built. Each part needs a gate.
+**Fix.** A shard with more than `max_split_tails` tails, 20,000 by default, is not frozen. Its leader counts them for one request, which three callers send:
+`split-shard` is refused with the count and the setting, the controller defers its proposal, and the child's leader abandons a split whose parent has passed the limit during the copies.
+A split that a forced recovery repeats is already frozen, and is not checked. Topics' partitions do not count, since only a split reduces them.
+The default keeps the pause below 2 s. At a load average of 120 on 32 cores, moved partitions waited 0.8 s and commits 1.2 s with 19,070 tails, and 1.9 and 2.0 s with 49,582 (one run each).
+With 57,210 tails, the original script's command was refused.
+
+**Tests.** `shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped` and `split_is_abandoned_if_its_parent_gains_too_many_tails_during_the_copies`.
+
+**Cost.** A setting, and a peer request behind `SplitSizeChecks`. Such a shard does not spread over new nodes until its forks are dropped, or the operator raises the setting.
+The controller's deferral is not in the status. An abandoned split still exports the whole checkpoint. The freeze itself is no faster.
+
+**A shorter freeze,** reasoned about and not built. Each part needs a gate.
 
 - The child stages whole logs page by page before the freeze, apart from its visible state, so that no snapshot or reclamation sees chunks whose segments it lacks.
 - The parent's leader keeps the changes of its checkpoints since that export, since reading and sending the whole file alone takes seconds.
 - After the freeze, the child replaces only the changed logs and the state outside logs, and makes the staged logs visible.
 
-Abandoning a split above some number of tails was rejected: a cluster with many written forks could then never spread them.
+A limit was rejected at first, since a cluster with many written forks could then never spread them. The setting leaves that choice to the operator.
 
-**Expected failure.** The script took 6 GB, and now has 120 forks instead of 500, on nodes of 1 GiB. In one run with 228,840 tails, moved partitions waited 4.4 s and commits 5.1 s, against 0.2 and 0.4 s in its control.
+**Before the fix.** In one run with 228,840 tails, moved partitions waited 4.4 s and commits 5.1 s, against 0.2 and 0.4 s in its control.
 A scenario with a few thousand tails and slow simulated links did not show the delay, for an unknown reason.
 
 ## A forced recovery recorded an announced split twice

@@ -74,6 +74,8 @@ pub struct NodeConfig {
     pub follower_reads_enabled: bool,
     /// The time over which a shard's append rate is averaged for balancing.
     pub load_window_ms: u64,
+    /// A shard with more tails is not split, since its last step takes time for each.
+    pub max_split_tails: u64,
     pub memory_limit_mb: u64,
     pub disk_limit_mb: Option<u64>,
     /// `s3://BUCKET/PREFIX` or `file:///DIRECTORY`. With it, history burdens neither disks nor
@@ -164,6 +166,7 @@ impl Default for NodeConfig {
             rebootstrap_enabled: false,
             follower_reads_enabled: true,
             load_window_ms: 600_000,
+            max_split_tails: 20_000,
             memory_limit_mb: 1024,
             disk_limit_mb: None,
             object_store_url: None,

@@ -226,6 +226,8 @@ define_requests! {
         } -> () = 90;
         /// Whether the shard refuses what moves to `child_id`. It needs `Feature::ReopenedSplits`.
         IsSplitFrozen { shard_id: ShardId, child_id: ShardId } -> bool = 72;
+        /// See [`crate::check_split_size`].
+        CheckSplitSize { shard_id: ShardId } -> () = 73;
         /// See `Shard::find_truncation_end`. It needs `Feature::TruncationEpochs`.
         FindTruncationEnd {
             shard_id: ShardId,

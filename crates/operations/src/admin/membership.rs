@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use forklog_access::{AuditedAction, LogAccess, Principal};
 use forklog_api::{NodeState, RecoveredGroup, RecoveryRequest};
 use forklog_cluster::{
-    RequestError, Result, commit_change, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
+    RequestError, Result, check_split_size, commit_change, wait_for_map_everywhere,
+    wait_for_map_on_replay_nodes,
 };
 use forklog_core::catalog::CatalogCommand;
 use forklog_core::membership::TopologyCommand;
@@ -66,6 +67,10 @@ pub(crate) async fn split_shard(
         return Err(RequestError::refused(format!(
             "shard {parent_id} cannot be split while its node {node_id} is down"
         )));
+    }
+    // The catalog explains the refusal of any other shard.
+    if cluster.map.load().topology.is_shard_complete(parent_id) {
+        check_split_size(cluster, parent_id).await?;
     }
     let command =
         CatalogCommand::Topology(TopologyCommand::StartSplit { parent_id, first_partition });

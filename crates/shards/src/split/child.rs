@@ -10,6 +10,7 @@ use forklog_cluster::protocol::{
 };
 use forklog_cluster::{
     Freshness, RequestError, Result, TrafficClass, announce_split, change_topology,
+    check_split_size, wait_for_map,
 };
 use forklog_core::membership::{TERM_AND_VERSION_STEP, TopologyCommand};
 use forklog_core::shard::{Chunk, ImportPage, ShardCommand, SplitCommand, SplitExport};
@@ -50,7 +51,8 @@ pub(super) struct SplitDriver<'a> {
     copied_chunks: Mutex<BTreeMap<(NodeId, u64), Vec<Chunk>>>,
     /// The parent may be frozen, so its clients wait for this leader.
     is_urgent: bool,
-    /// The copies do not fit, so the split moves nothing unless the parent is already frozen.
+    /// The copies do not fit, or the parent has too many tails. So the split moves nothing unless the
+    /// parent is already frozen.
     is_abandoned: bool,
 }
 
@@ -122,14 +124,24 @@ impl<'a> SplitDriver<'a> {
             }
         };
         let finish = async {
-            while let Err(error) = self.finish_split(parent_id, split).await {
+            loop {
+                let error = match self.finish_split(parent_id, split).await {
+                    Ok(version) => return version,
+                    Err(error) => error,
+                };
                 tracing::debug!(parent_id, error.message, "cannot record a split; retrying");
                 sleep(RETRY_DELAY).await;
             }
         };
-        tokio::select! { biased; () = finish => {}, () = announce => {} }
+        let version =
+            tokio::select! { biased; version = finish => version, never = announce => never };
         tracing::info!(parent_id, ?split, import_duration = ?freeze_time.elapsed(), "split a shard");
-        Ok(())
+        // The catalog ignores the split while a forced recovery has queued it behind a reopened one.
+        wait_for_map(cluster, version).await?;
+        match cluster.map.load().topology.find_pending_parent(self.child_id) {
+            Some(_) => Err(RequestError::timed_out("the catalog has not recorded the split")),
+            None => Ok(()),
+        }
     }
 
     /// A node with an older map goes on giving clients the parent's terms, which the child's must
@@ -252,6 +264,8 @@ impl<'a> SplitDriver<'a> {
         {
             sleep(RETRY_DELAY).await;
         }
+        // Forks can have gained tails during the copies.
+        check_split_size(&self.service.cluster, parent_id).await?;
         self.check_controller().await
     }
 

@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use self::child::SplitDriver;
 pub(crate) use self::copies::{ParentCopies, copy_parent_segment, list_segment_files};
-pub(crate) use self::parent::{export_split, is_split_frozen};
+pub(crate) use self::parent::{check_tail_count, export_split, is_split_frozen};
 use crate::service::ShardService;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);

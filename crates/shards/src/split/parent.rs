@@ -1,9 +1,10 @@
 //! The steps of a split that run on the parent's leader.
 
 use bytes::Bytes;
-use forklog_cluster::protocol::{ExportSplit, IsSplitFrozen};
+use forklog_cluster::protocol::{CheckSplitSize, ExportSplit, IsSplitFrozen};
 use forklog_cluster::{RequestError, Result};
 use forklog_core::ShardId;
+use forklog_core::fork::is_base_id;
 use forklog_core::shard::{ShardCommand, SplitCommand};
 use forklog_replication::{Priority, ReplicaError};
 use tokio::time::sleep;
@@ -42,6 +43,29 @@ pub(crate) async fn export_split(service: &ShardService, request: ExportSplit) -
     wait_for_checkpoint(service, parent_id).await?;
     let snapshot = service.router.host_for(parent_id).read_snapshot(parent_id).await;
     snapshot.ok_or_else(|| RequestError::timed_out("no checkpoint is readable"))
+}
+
+/// The last export has the whole checkpoint, so the freeze lasts in proportion to the shard's logs.
+/// Those of topics do not count, since only a split can reduce them.
+pub(crate) async fn check_tail_count(
+    service: &ShardService,
+    CheckSplitSize { shard_id }: CheckSplitSize,
+) -> Result<()> {
+    let (map, limit) = (service.cluster.map.load_full(), service.cluster.config.max_split_tails);
+    let count_tails = move |ShardMachine { shard, .. }: &mut ShardMachine| {
+        let owner_ids = shard.iter_owners(0).map(|(owner_id, _)| owner_id);
+        let fork_ids = owner_ids.filter(|&id| !is_base_id(id) && map.get_topic_by_id(id).is_none());
+        fork_ids.map(|id| shard.get_logs(id).len() as u64).sum::<u64>()
+    };
+    let tail_count = service.access_shard(Priority::High, shard_id, count_tails).await?;
+    if tail_count > limit {
+        return Err(RequestError::refused(format!(
+            "shard {shard_id} has {tail_count} tails (written partitions of forks), and \
+             max_split_tails is {limit}; its split would stop appends for too long, so drop idle \
+             forks first, or raise that setting"
+        )));
+    }
+    Ok(())
 }
 
 pub(crate) async fn is_split_frozen(

@@ -79,6 +79,74 @@ fn growth_spreads_an_existing_topic_with_its_forks_producers_and_groups() {
     });
 }
 
+const MAX_SPLIT_TAILS: u64 = 5;
+
+async fn write_tails(scenario: &Scenario, indexes: std::ops::Range<i32>) -> Result<()> {
+    for index in indexes {
+        let batch = scenario.prepare_batch(0..1).await?;
+        scenario.append_batch(&TopicPartition::new(FORK, index), &batch).await?;
+    }
+    Ok(())
+}
+
+/// Runs `test` with the topic `wide`, which has 12 written partitions for each shard, and its [`FORK`].
+fn run_with_tail_limit(shard_count: u32, test: impl AsyncFn(&Scenario) -> Result<()>) {
+    let mut settings = create_settings(3, 3, shard_count);
+    settings.node_config.max_split_tails = MAX_SPLIT_TAILS;
+    run_scenario_with(&settings, async |scenario| {
+        let partition_count = 12 * shard_count as i32;
+        scenario.client.create_topic("wide", partition_count, &[]).await?;
+        for index in 0..partition_count {
+            let batch = scenario.prepare_batch(0..1).await?;
+            scenario.append_batch(&TopicPartition::new("wide", index), &batch).await?;
+        }
+        scenario.create_fork(FORK, "wide").await?;
+        test(scenario).await
+    });
+}
+
+#[test]
+fn shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped() {
+    run_with_tail_limit(3, async |scenario| {
+        write_tails(scenario, 0..36).await?;
+        let error = scenario.split_shard(0, 0).await.unwrap_err().to_string();
+        ensure!(error.contains("max_split_tails is 5"), "{error}");
+        scenario.join_spare_nodes().await?;
+        sleep(TIMEOUT).await;
+        let count_leaders = async || -> Result<usize> {
+            scenario.client.invalidate_topic_metadata("wide");
+            let metadata = scenario.client.get_topic_metadata("wide").await?;
+            Ok(BTreeSet::from_iter(metadata.partitions.iter().map(|p| p.leader)).len())
+        };
+        ensure!(count_leaders().await? <= 3, "the controller has split a shard");
+        scenario.client.delete_topic(FORK).await?;
+        wait_until(TIMEOUT, async || {
+            ensure!(count_leaders().await? > 3, "the controller has split no shard");
+            Ok(())
+        })
+        .await
+    });
+}
+
+#[test]
+fn split_is_abandoned_if_its_parent_gains_too_many_tails_during_the_copies() {
+    run_with_tail_limit(1, async |scenario| {
+        write_tails(scenario, 0..5).await?;
+        let (leader, [follower, _]) = scenario.get_roles().await?;
+        let (disk, directory) = (follower.host.get_disk(), follower.get_data_path("segments/1"));
+        disk.set_write_failure(directory.clone(), std::io::ErrorKind::PermissionDenied, u64::MAX);
+        let request = AdminRequest::SplitShard { shard_id: 0, first_partition: 6 };
+        leader.execute_admin(request).await?;
+        write_tails(scenario, 5..12).await?;
+        disk.set_write_failure(directory, std::io::ErrorKind::PermissionDenied, 0);
+        scenario.cluster.wait_until_healthy().await?;
+        scenario.check_first_batch(&TopicPartition::new(FORK, 11), 1, 0).await?;
+        // A split that had moved those partitions could not be repeated.
+        scenario.client.delete_topic(FORK).await?;
+        wait_until(TIMEOUT, async || scenario.split_shard(0, 6).await).await
+    });
+}
+
 #[test]
 fn child_keeps_what_a_fork_of_dropped_ancestors_pins() {
     run_scenario(async |scenario| {
