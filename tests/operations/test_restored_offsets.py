@@ -132,12 +132,12 @@ def test_assigned_consumer_skips_no_record_after_a_restore(
 
 
 @contextlib.contextmanager
-def open_consumer(cluster: Cluster) -> Iterator[Consumer]:
-    """Reads partition 0 of `orders` from its group's offset, and commits nothing by itself."""
+def open_consumer(cluster: Cluster, name: str = "orders") -> Iterator[Consumer]:
+    """Reads partition 0 of `name` from its group's offset, and commits nothing by itself."""
     config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": "orders"}
     config |= {"enable.auto.commit": False, "auto.offset.reset": "earliest", "log_level": 0}
     with contextlib.closing(Consumer(config)) as consumer:
-        consumer.assign([TopicPartition("orders", 0)])
+        consumer.assign([TopicPartition(name, 0)])
         yield consumer
 
 
@@ -179,6 +179,23 @@ def test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing(
             append_values(cluster, "orders", "new", 3)
             consumer.commit(messages[-1], asynchronous=False)
         assert read_first_value(cluster, client) == "new 0 0"
+
+
+@pytest.mark.parametrize("name", ["orders", pytest.param("trial", marks=KNOWN_ISSUE)])
+def test_group_advances_from_the_end_of_a_restore(tmp_path: Path, name: str) -> None:
+    with run_backed_up_cluster(tmp_path, name) as cluster:
+        append_values(cluster, name, "lost", 2)
+        with open_consumer(cluster, name) as consumer:
+            messages = [poll_message(consumer) for _ in range(4)]
+        restore_backup(cluster, tmp_path)
+        append_values(cluster, name, "new", 3)
+        with open_consumer(cluster, name) as consumer:
+            consumer.commit(messages[-1], asynchronous=False)
+        for index in range(3):
+            with open_consumer(cluster, name) as consumer:
+                message = poll_message(consumer)
+                assert message.value() == f"new 0 {index}".encode()
+                consumer.commit(message, asynchronous=False)
 
 
 def fetch_group_offset(cluster: Cluster) -> TopicPartition:

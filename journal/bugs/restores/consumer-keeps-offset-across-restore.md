@@ -31,6 +31,8 @@ those of the logs that it follows. Each cached descriptor would need the count, 
 
 **Open: equal or lower epochs.** Two restores of one backup have the same count, and so do a restore and a forced recovery that it abandons. A topic that was recreated since the backup returns with a lower epoch.
 The second restore has no trace of the first, so only a clock could order their epochs. A random step gives a lower one in half of the cases.
+That case was run without the step, by restoring an earlier backup after two other restores. librdkafka, Java and kafka-python all skipped. librdkafka sent `OffsetForLeaderEpoch`, so a node that recognized the other restore's epoch
+could help it. kafka-python sent none, and Java's requests were not traced. Nothing was built, and this is no proof.
 
 **Tests.** `test_assigned_consumer_skips_no_record_after_a_restore`, whose cases for aiokafka, a fork and a repeated restore are expected failures,
 `test_assigned_consumer_skips_no_record_of_a_topic_that_the_backup_lacks`, `test_paused_consumer_skips_no_record_of_a_partition_that_is_empty_in_the_backup`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery` and `test_forklog_consume_starts_again_only_if_a_restore_has_lost_its_position`.
