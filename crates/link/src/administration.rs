@@ -3,13 +3,14 @@
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use forklog_api::{
-    AdminErrorKind, CopyChange, CopyState, CopyStep, FORK_PROMOTE_ENABLE, Link, LinkSettings,
-    LinkStatus, execute_admin,
+    AdminErrorKind, CopyChange, CopyState, CopyStep, FORK_MODE, FORK_PARENT, FORK_PROMOTE_ENABLE,
+    FORK_STOPPED, ForkMode, Link, LinkSettings, LinkStatus, execute_admin,
 };
 use forklog_client::{Client, ClientError};
 
 use crate::Clients;
 use crate::fetch_session::check_topic_id;
+use crate::source_compaction::describe_partitions;
 use crate::source_topics::describe_source_topic;
 
 /// From this version, a forklog source refuses a fetch with a leader epoch from before a forced recovery.
@@ -32,6 +33,32 @@ async fn check_source_version(source: &Client, topic_name: &str) -> Result<()> {
     Ok(())
 }
 
+/// A continuous fork of a linked topic does not show which of its records are of a transaction.
+async fn check_followed_topic(source: &Client, topic_name: &str) -> Result<()> {
+    let (mut name, continuous) = (topic_name.to_owned(), ForkMode::Continuous.to_string());
+    loop {
+        let configs = source.describe_configs(&name).await;
+        let mut configs = configs.with_context(|| format!("cannot read the configs of {name}"))?;
+        let mut take_value = |key| configs.remove(key).and_then(|entry| entry.value);
+        let Some(parent_name) = take_value(FORK_PARENT) else { break };
+        if take_value(FORK_MODE).as_ref() != Some(&continuous)
+            || take_value(FORK_STOPPED).as_deref() == Some("true")
+        {
+            return Ok(());
+        }
+        name = parent_name;
+    }
+    if name != topic_name {
+        let partitions = describe_partitions(source, &name, &[(0, i64::MAX)].into()).await?;
+        let mut origins = partitions.iter().flatten().filter_map(|offsets| offsets.copy_origin);
+        ensure!(
+            origins.all(|origin| origin.link_epoch.is_none()),
+            "it is a continuous fork of the linked topic {name}, so a fork of its copy could have a part of a transaction; link {name} instead"
+        );
+    }
+    Ok(())
+}
+
 /// Creates the link, or adds the topics that it lacks. Without `group_patterns`, a new link copies
 /// the offsets of all groups.
 pub async fn create_link(
@@ -42,6 +69,7 @@ pub async fn create_link(
     reuses_names: bool,
 ) -> Result<Link> {
     let existing = list_links(target).await?.into_iter().find(|link| link.settings.name == name);
+    let linked_topics = existing.as_ref().map_or(Vec::new(), |link| link.topics.clone());
     let group_patterns = group_patterns.or(existing.map(|link| link.settings.group_patterns));
     let mut topics = Vec::new();
     for name in topic_names {
@@ -53,6 +81,10 @@ pub async fn create_link(
             describe_source_topic(source, &metadata).await
         };
         topics.push(describe.await.with_context(|| format!("cannot read {name} in the source"))?);
+        if linked_topics.iter().all(|topic| topic.source.name != *name) {
+            let check = check_followed_topic(source, name);
+            check.await.with_context(|| format!("cannot link {name}"))?;
+        }
     }
     if let Some(topic_name) = topic_names.first() {
         check_source_version(source, topic_name).await?;

@@ -70,7 +70,7 @@ impl TopicCompaction {
 }
 
 /// Returns `None` for release 0.4.
-async fn describe_partitions(
+pub(crate) async fn describe_partitions(
     source: &Client,
     name: &str,
     offsets: &HoleOffsets,

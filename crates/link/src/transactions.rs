@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use forklog_api::{
     CopyChange, CopyOrigin, CopyStep, Link, LinkedPartitionId, SourceSample, SourceWriter,
@@ -16,6 +16,7 @@ use crate::administration::{find_link, read_copies};
 use crate::copier::CopierContext;
 use crate::groups::{POLL_INTERVAL, list_source_offsets, read_all_source_ends};
 use crate::source_compaction::read_compactions;
+use crate::source_topics::{is_recreated, read_source_metadata};
 
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const SAMPLE_INTERVAL_PER_PARTITION: Duration = Duration::from_micros(250);
@@ -43,6 +44,17 @@ impl SourceCopy {
             SourceWriter::Producers => self.link_epoch,
             SourceWriter::Link(id) => id.rotate_left(21) ^ self.link_epoch,
         }))
+    }
+
+    /// The source stops its samples once its transactions are confirmed. Its last one also holds for
+    /// the later records, if none is of a transaction.
+    fn extend_sample(&self) -> Option<SourceSample> {
+        let mut sample = self.origin.transactions.sample?;
+        if self.origin.transactions.end_offset <= sample.stable_offset {
+            sample.stable_offset = sample.stable_offset.max(self.end_offset);
+            sample.end_offset = sample.end_offset.max(self.end_offset);
+        }
+        Some(sample)
     }
 }
 
@@ -85,9 +97,27 @@ fn select_link_epochs(
     copies.values().filter(|copy| predicate(&copy.origin)).map(|copy| copy.link_epoch).collect()
 }
 
+/// Returns `link` with only the topics that the source serves unchanged. Each other keeps its last writer
+/// and sample, whose ID differs from all later ones.
+async fn select_readable_topics(context: &CopierContext, link: &Link) -> Result<Link> {
+    let metadata = read_source_metadata(&context.clients.source, link).await?;
+    let topics = link.topics.iter().zip(metadata).filter(|(topic, metadata)| {
+        metadata.as_ref().is_ok_and(|metadata| {
+            let partition_count = topic.source.partition_count;
+            !is_recreated(topic, metadata)
+                && metadata.partitions.len() == partition_count as usize
+                && (0..partition_count as i32).all(|index| metadata.get_leader(index).is_ok())
+        })
+    });
+    let topics = Vec::from_iter(topics.map(|(topic, _)| topic.clone()));
+    ensure!(!topics.is_empty(), "the source serves no topic of the link with all its partitions");
+    Ok(Link { settings: link.settings.clone(), topics, ..*link })
+}
+
 /// Lets a branch detect that two links of the source write its topics, since a transaction can span
 /// those. Returns whether the copies have an unconfirmed transaction.
 pub(crate) async fn store_writers(context: &CopierContext, link: &Link) -> Result<bool> {
+    let link = &select_readable_topics(context, link).await?;
     let source_copies = read_source_copies(context, link).await?;
     let steps = link.iter_partitions().map(|(_, id)| {
         let copy = source_copies.get(&id);
@@ -167,7 +197,7 @@ fn select_source_samples(
     let copies = copies.iter().filter(|(_, copy)| !skipped_epochs.contains(&copy.link_epoch));
     let samples = copies.filter_map(|(partition_id, copy)| {
         let sample = match transactional_epochs.contains(&copy.link_epoch) {
-            true => SourceSample { id, ..copy.origin.transactions.sample? },
+            true => SourceSample { id, ..copy.extend_sample()? },
             false => {
                 SourceSample { id, stable_offset: copy.end_offset, end_offset: copy.end_offset }
             }
@@ -180,6 +210,7 @@ fn select_source_samples(
 /// A source that is a copy passes on its own sample, since it has the offsets of its source.
 pub(crate) async fn store_sample(context: &CopierContext, link: &Link) -> Result<()> {
     let Clients { source, target } = &context.clients;
+    let link = &select_readable_topics(context, link).await?;
     let source_copies = read_source_copies(context, link).await?;
     let stable_offsets = list_source_offsets(source, link, OffsetQuery::Stable).await?;
     let Some(ends) = read_all_source_ends(source, link).await? else { return Ok(()) };

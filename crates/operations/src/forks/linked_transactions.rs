@@ -48,15 +48,23 @@ impl LinkedPoints {
     }
 }
 
+/// A partition of a link that is forked at its end.
+#[derive(Clone, Copy)]
+pub(super) struct LinkedEnd {
+    id: LinkedPartitionId,
+    is_cut_over: bool,
+}
+
 /// Returns those of `points` that are at the end of a linked topic, also through continuous forks.
 pub(super) fn list_linked_ends(
     cluster: &Cluster,
     parent: &Target,
     points: &[(u32, PointRequest)],
-) -> Vec<LinkedPartitionId> {
+) -> Vec<LinkedEnd> {
     let (map, topic_id) = (cluster.map.load(), parent.get_placement().root_id);
     let is_linked = map.get_topic_by_id(topic_id).is_some_and(|topic| topic.is_read_only);
-    if !is_linked || !map.supports(Feature::LinkReadDetails) {
+    let is_cut_over = !is_linked && find_topic_link(cluster, topic_id).is_some();
+    if !(is_linked || is_cut_over) || !map.supports(Feature::LinkReadDetails) {
         return Vec::new();
     }
     let ends = points.iter().filter(|(partition, point)| {
@@ -64,7 +72,13 @@ pub(super) fn list_linked_ends(
         matches!(point, PointRequest::End | PointRequest::ResolvedEnd)
             && log_ids.iter().any(|log_id| log_id.owner_id == topic_id)
     });
-    ends.map(|&(partition, _)| LinkedPartitionId { topic_id, partition }).collect()
+    let ids = ends.map(|&(partition, _)| LinkedPartitionId { topic_id, partition });
+    ids.map(|id| LinkedEnd { id, is_cut_over }).collect()
+}
+
+fn select_end_ids(forks: &[PreparedFork], is_cut_over: bool) -> Vec<LinkedPartitionId> {
+    let ends = forks.iter().flat_map(|fork| &fork.linked_ends);
+    ends.filter(|end| end.is_cut_over == is_cut_over).map(|end| end.id).collect()
 }
 
 async fn read_states(cluster: &Cluster, ids: &[LinkedPartitionId]) -> Result<Vec<CopyState>> {
@@ -152,6 +166,59 @@ fn check_samples(samples: &[SourceSample], copies: &[CopyState]) -> Option<bool>
         .then_some(is_whole)
 }
 
+/// Returns `copies` with the stable offsets of `samples` as their whole offsets.
+fn apply_stable_offsets(samples: &[SourceSample], copies: &[CopyState]) -> Vec<CopyState> {
+    let mut copies = copies.to_vec();
+    for (copy, sample) in copies.iter_mut().zip(samples) {
+        copy.position.transactions.whole_offset = sample.stable_offset;
+    }
+    copies
+}
+
+/// Whether each of `copies` has all that its source had at the read of `baseline`.
+fn has_passed_baseline(copies: &[CopyState], baseline: &[CopyState]) -> bool {
+    let mut pairs = copies.iter().zip(baseline);
+    pairs.all(|(copy, earlier)| copy.position.complete_time_ms > earlier.read_time_ms)
+}
+
+/// Waits until the copies of `ids` have the rest of each transaction that a link of the same source has
+/// copied to `cutover_ids`. Returns whether there is such a transaction.
+async fn wait_for_cutover_transactions(
+    cluster: &Cluster,
+    ids: &[LinkedPartitionId],
+    cutover_ids: &[LinkedPartitionId],
+) -> Result<bool> {
+    let topic_ids = BTreeSet::from_iter(ids.iter().chain(cutover_ids).map(|id| id.topic_id));
+    let sources = BTreeMap::from_iter(topic_ids.into_iter().map(|topic_id| {
+        let link = find_topic_link(cluster, topic_id);
+        (topic_id, link.map(|link| link.settings.source_cluster_id.clone()))
+    }));
+    let select_by_source = |ids: &[LinkedPartitionId], other_ids: &[LinkedPartitionId]| {
+        let source_ids = BTreeSet::from_iter(other_ids.iter().map(|id| &sources[&id.topic_id]));
+        Vec::from_iter(ids.iter().copied().filter(|id| source_ids.contains(&sources[&id.topic_id])))
+    };
+    let cutover_ids = select_by_source(cutover_ids, ids);
+    let cutover_copies = cutover_ids.iter().zip(read_states(cluster, &cutover_ids).await?);
+    let transactional = cutover_copies.filter(|(_, c)| c.position.transactions.end_offset > 0);
+    let ids = select_by_source(ids, &Vec::from_iter(transactional.map(|(id, _)| *id)));
+    if ids.is_empty() {
+        return Ok(false);
+    }
+    let baseline = read_states(cluster, &ids).await?;
+    let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
+    while Instant::now() < deadline {
+        sleep(MAX_POLL_INTERVAL).await;
+        if has_passed_baseline(&read_states(cluster, &ids).await?, &baseline) {
+            return Ok(true);
+        }
+    }
+    Err(RequestError::refused(
+        "the end of the topics can have a part of a transaction of their source: one link is cut \
+         over, and another link is stopped or lags; repeat the request while `forklog link run` \
+         runs, or create a continuous branch, or a branch at a time or at offsets",
+    ))
+}
+
 enum WholePoint {
     /// The ends that follow these states, until the copies get another transaction.
     End(Vec<CopyState>),
@@ -171,10 +238,7 @@ async fn wait_for_whole_point(
     // The first read that began after all present transactions were copied.
     let mut baseline: Option<Vec<CopyState>> = None;
     loop {
-        let is_complete = |baseline: &Vec<CopyState>| {
-            let mut pairs = copies.iter().zip(baseline);
-            pairs.all(|(copy, earlier)| copy.position.complete_time_ms > earlier.read_time_ms)
-        };
+        let is_complete = |baseline: &Vec<CopyState>| has_passed_baseline(&copies, baseline);
         let spans_links = spans_source_links(cluster, ids, &copies);
         if !spans_links
             && has_whole_transactions(&copies, &copies)
@@ -183,10 +247,18 @@ async fn wait_for_whole_point(
             return Ok(WholePoint::End(copies));
         }
         let is_new = |samples: &Vec<_>| !candidates.contains(samples);
-        let has_room = accepts_offsets && !spans_links && candidates.len() < MAX_SAMPLE_COUNT;
+        let has_room = !spans_links && candidates.len() < MAX_SAMPLE_COUNT;
         candidates.extend(collect_samples(&first, &copies).filter(|s| has_room && is_new(s)));
-        candidates.retain(|samples| check_samples(samples, &copies) != Some(false));
+        // The ends are whole too if no record of a transaction follows whole stable offsets.
+        candidates.retain(|samples| {
+            check_samples(samples, &copies) != Some(false)
+                && (accepts_offsets
+                    || has_whole_transactions(&apply_stable_offsets(samples, &copies), &copies))
+        });
         if let Some(samples) = candidates.iter().rfind(|s| check_samples(s, &copies).is_some()) {
+            if !accepts_offsets {
+                return Ok(WholePoint::End(apply_stable_offsets(samples, &copies)));
+            }
             let offsets = ids.iter().copied().zip(samples.iter().map(|s| s.stable_offset));
             let time_ms = cluster.get_current_time_ms();
             return Ok(WholePoint::Offsets(LinkedPoints { offsets: offsets.collect(), time_ms }));
@@ -219,14 +291,22 @@ pub(crate) async fn prepare_linked_forks<F: Future<Output = Result<Vec<PreparedF
     cluster: &Cluster,
     prepare: impl Fn(LinkedPoints) -> F,
 ) -> Result<Vec<PreparedFork>> {
-    let (deadline, mut confirmed) = (Instant::now() + CONFIRMATION_TIMEOUT, None);
+    let (mut deadline, mut confirmed) = (Instant::now() + CONFIRMATION_TIMEOUT, None);
+    let mut checked_cutover_ids = Vec::new();
     // A continuous fork of a linked topic has other offsets, so it ignores them.
     let mut accepts_offsets = true;
     loop {
         let forks = prepare(LinkedPoints::default()).await?;
-        let ids = Vec::from_iter(forks.iter().flat_map(|fork| &fork.linked_ends).copied());
+        let (ids, cutover_ids) = (select_end_ids(&forks, false), select_end_ids(&forks, true));
         if ids.is_empty() {
             return Ok(forks);
+        }
+        if cutover_ids != checked_cutover_ids {
+            checked_cutover_ids = cutover_ids;
+            if Box::pin(wait_for_cutover_transactions(cluster, &ids, &checked_cutover_ids)).await? {
+                deadline = Instant::now() + CONFIRMATION_TIMEOUT;
+                continue;
+            }
         }
         let copies = read_states(cluster, &ids).await?;
         let is_whole = |(earlier_ids, earlier): (Vec<_>, Vec<_>)| {
@@ -249,7 +329,7 @@ pub(crate) async fn prepare_linked_forks<F: Future<Output = Result<Vec<PreparedF
                     }
                     result => result?,
                 };
-                if forks.iter().all(|fork| fork.linked_ends.is_empty()) {
+                if select_end_ids(&forks, false).is_empty() {
                     return Ok(forks);
                 }
                 accepts_offsets = false;

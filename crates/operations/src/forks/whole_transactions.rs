@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use forklog_access::{LogAccess, Principal};
 use forklog_admission::{MemoryPermit, MemoryUse};
-use forklog_api::LinkedPartitionId;
 use forklog_cluster::{Cluster, ObservedLogs, RequestError, Result, TransactionObserver};
 use forklog_core::LogId;
 use forklog_core::catalog::NewFork;
@@ -15,7 +14,7 @@ use forklog_logs::Target;
 use tokio::time::{Instant, sleep};
 
 use super::creation::build_prefix_table;
-use super::linked_transactions::{LinkedPoints, prepare_linked_forks};
+use super::linked_transactions::{LinkedEnd, LinkedPoints, prepare_linked_forks};
 
 /// An open transaction's write to one log, on its leader, in a response, and on this node.
 const OBSERVED_BYTES_PER_CUT: usize = 512;
@@ -31,15 +30,11 @@ pub(crate) struct PreparedFork {
     partitions: Vec<u32>,
     cut_count: usize,
     /// The partitions of linked topics that it inherits up to their ends.
-    pub(super) linked_ends: Vec<LinkedPartitionId>,
+    pub(super) linked_ends: Vec<LinkedEnd>,
 }
 
 impl PreparedFork {
-    pub(super) fn new(
-        fork: NewFork,
-        rows: &[(u32, Prefix)],
-        linked_ends: Vec<LinkedPartitionId>,
-    ) -> Self {
+    pub(super) fn new(fork: NewFork, rows: &[(u32, Prefix)], linked_ends: Vec<LinkedEnd>) -> Self {
         let transactional_ends = rows.iter().flat_map(|&(partition, ref prefix)| {
             let end_offsets = prefix.activity.iter().flat_map(|activity| &activity.end_offsets);
             end_offsets.map(move |&(owner_id, end)| (LogId { owner_id, partition }, end))
