@@ -89,7 +89,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A group that commits nothing read a recreated topic again at each restart](groups/latest-group-rereads-recreated-topic.md)
 - [kafkajs read a partition of a recreated topic twice](groups/kafkajs-rereads-after-its-own-rejoin.md)
 - [A monitor made a group skip the records of a recreated topic](groups/monitor-ends-first-offset.md)
-- [A sole member's delayed commit undoes its later one (open)](groups/sole-member-undoes-later-commit.md)
+- [A sole member's delayed commit undid its later one](groups/sole-member-undoes-later-commit.md)
+- [A commit that was sent after an election was refused as late](groups/commit-refused-after-election.md)
 
 ## Interfaces
 
@@ -195,10 +196,14 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Aborted transactions refused forks of a compacted copy](links/compacted-copy-refuses-forks.md)
 - [A branch of a continuous branch skipped inputs whose outputs an added topic lacked](links/continuous-branch-skips-added-output.md)
 - [A copy of a cut-over copy was forked within a transaction](links/cut-over-source-hides-transactions.md)
-- [A consumer whose first commit follows the cut-over skips records](links/late-first-commit-skips-after-cutover.md)
+- [A consumer whose first commit follows the cut-over skips records (a limit)](links/late-first-commit-skips-after-cutover.md)
 - [Copies in a link's source blocked the forks of its other topics](links/relinked-topics-block-forks.md)
 - [A second link process stopped the samples](links/second-process-stops-samples.md)
 - [A copy without transactions refused forks while its source had no controller](links/source-fault-invents-transactions.md)
+- [A link from a continuous fork of a copy hid its transactions](links/linked-continuous-fork-splits-transaction.md)
+- [After a staged cut-over, a branch had a part of a transaction](links/staged-cutover-splits-transaction.md)
+- [An open transaction in a source's own topic refused forks of a chained copy](links/stale-sample-refuses-chained-fork.md)
+- [One topic of a link blocked the forks of its other topics](links/unreadable-topic-blocks-forks.md)
 
 ## Membership
 
@@ -358,7 +363,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A drop missed some queues, and emptied a topic's](python/python-drop-selects-wrong-queues.md)
 - [An exception in a `with` block hid a lost record](python/python-exception-in-block-hides-failure.md)
 - [`get_diff` of the Python package 0.4 failed on an upgraded node](python/package-0-4-diff-fails.md)
-- [Callbacks that flush recurse, and lose their records (open)](python/callback-flush-recurses.md)
+- [Callbacks that flush recursed, and lost their records](python/callback-flush-recurses.md)
 
 ## Reads
 
@@ -392,6 +397,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A stream with `end_offset` missed a compacted key](reads/bounded-stream-misses-compacted-key.md)
 - [The diff by content ignored a transaction that the fork point had cut](reads/content-diff-ignores-cut-transaction.md)
 - [Queries refused two forms of valid SQLite](reads/query-refuses-valid-sqlite.md)
+- [A Java consumer stalled after its fetch session switched from topic names to IDs](reads/fetch-session-mixes-names-and-ids.md)
 
 ## Replay nodes
 
@@ -438,7 +444,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A pause of the process was reported as stalled I/O](replication/pause-counts-as-stalled-io.md)
 - [A slow inbound link, or a second slow link, kept a node's leaderships](replication/slow-node-keeps-leading.md)
 - [A start with small blobs took 30 s](replication/start-reads-each-blob.md)
-- [In a general overload, healthy nodes count as slow (open)](replication/overload-demotes-healthy-nodes.md)
+- [In a general overload, healthy nodes counted as slow (partly fixed)](replication/overload-demotes-healthy-nodes.md)
 
 ## Resources
 
@@ -520,7 +526,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A transaction that was open during a forced recovery committed without its lost record](restores/open-transaction-commits-after-recovery.md)
 - [A frozen parent refused every forced recovery, and the status hid its outage](restores/frozen-parent-blocks-recovery.md)
 - [A commit after a restore gave a truncated position the new epoch (partly fixed)](restores/commit-relabels-truncated-offset.md)
-- [A consumer that has no record of a partition skips records after a restore (open)](restores/consumer-without-record-skips.md)
+- [A consumer that has no record of a partition skips records after a restore (a limit)](restores/consumer-without-record-skips.md)
 - [A transaction whose start a forced recovery had lost committed without its records](restores/lost-transaction-start-commits.md)
 - [A resumed old node acknowledged forwarded appends, promotions and commits after a claim](restores/old-node-acknowledges-forwarded-append.md)
 
@@ -611,8 +617,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A retry of kafkajs lost records of a committed transaction](transactions/kafkajs-retry-loses-records.md)
 - [A topic's recreation fails the next commit of kafkajs (open)](transactions/kafkajs-commit-refused-after-recreation.md)
 - [A connection that ends only for kafkajs hides its retry (open)](transactions/kafkajs-half-open-connection.md)
-- [kafkajs commits without the record of a lost second addition (open)](transactions/kafkajs-second-addition-lost.md)
-- [A replay node's join fails kafkajs's commits on forks for 5 minutes (open)](transactions/kafkajs-commit-refused-after-replay-join.md)
+- [kafkajs commits without the record of a lost second addition](transactions/kafkajs-second-addition-lost.md)
+- [A replay node's join failed kafkajs's commits on forks for 5 minutes](transactions/kafkajs-commit-refused-after-replay-join.md)
 
 ## State of the bugs of release 0.4.0
 
@@ -623,8 +629,8 @@ The audit, also model-written, read the manual, the tests and the code.
 | --- | ---: | ---: | ---: | ---: | ---: |
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
-| [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 36 | 7 | 2 | 1 |
-| [Later finds](#later-finds) | 198 | 150 | 29 | 19 | 0 |
+| [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
+| [Later finds](#later-finds) | 198 | 152 | 29 | 17 | 0 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -721,7 +727,6 @@ The audit, also model-written, read the manual, the tests and the code.
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
 | `dead_replay_node_stops_expiry` | Open: its fix was undone. A tester confirmed that two promises exclude each other, but found that the unbounded pause is a choice | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | [Expected failure](../../tests/known_bugs/dead_replay_node_stops_expiry.py) |  |
-| `fork_tails_prolong_split` | Open | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | [`fork_tails_prolong_split`](../../tests/known_bugs/fork_tails_prolong_split.py) |  |
 | `rack_consumer_stalls_on_silent_node` | Partly fixed: not with one partition on each leader; a tester rejected the proof for that | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_leader_keeps_one_of_several_partitions_that_one_follower_would_get`, `test_consumer_with_one_partition_on_each_leader_keeps_two_nodes` | One partition on each leader can cross racks |
 | `search_needs_controller` | Partly fixed: for named partitions; the rest is proven unfixable | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller` | None |
 | `saturated_link_blocks_elections` | Partly fixed: a failover still waits for a follower that has fallen behind; pacing its shard failed, and was undone | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover`, `failover_waits_for_no_large_batch_on_a_slow_link` | About 27 probes a second to each peer. Leaders do not return to their preferred nodes across full links |
@@ -730,6 +735,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction`, `test_addition_is_late_after_its_coordinator_has_moved_away_and_back` | One more peer call through a replay node |
 | `kafkajs_cannot_commit_after_reconnection` | Partly fixed: not after the coordinator has moved, and no longer after `disconnect` in a transaction of several partitions | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_commit_succeeds_on_a_new_connection` | Not measured |
 | `copy_on_fork_fences_production` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/copy_on_fork_fences_production.py) |  |
+| `fork_tails_prolong_split` | Fixed by a refusal | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped`, `split_is_abandoned_if_its_parent_gains_too_many_tails_during_the_copies`; neither ran without the fix | A shard with more than `max_split_tails` tails does not spread, and the status does not say so |
 | `pass_exceeds_batch_limit` | Fixed | [rewritten-batches](compaction/rewritten-batches.md) | `a_large_zstd_batch_keeps_its_distant_repetitions_compressed` | A partition whose batch would exceed 16 MiB stays uncompacted |
 | `open_transactions_refuse_forks` | Fixed | [forks-beside-wide-transactions](forks/forks-beside-wide-transactions.md) | `compact_cuts_of_wide_transactions_fit_a_descriptor` | Not measured |
 | `forks_beside_transactions_exceed_memory` | Fixed | [forks-beside-wide-transactions](forks/forks-beside-wide-transactions.md) | `observation_lists_only_the_writes_to_its_partitions` | Not measured |
@@ -772,7 +778,6 @@ The audit, also model-written, read the manual, the tests and the code.
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
 | `callback_flush_recurses` | Open | [callback-flush-recurses](python/callback-flush-recurses.md) | None |  |
-| `stream_below_horizon_loses_key` | Open | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | [Expected failure](../../tests/known_bugs/stream_below_horizon_loses_key.py) |  |
 | In a general overload, healthy nodes count as slow, and their leaders step down | Open | [overload-demotes-healthy-nodes](replication/overload-demotes-healthy-nodes.md) | None |  |
 | `pins_block_production_beside_free_nodes` | Open | [pins-block-production](resources/pins-block-production.md) | None |  |
 | After a restore, Java repeats records of a group that sarama has committed | Open: a regression of the fix for truncated offsets | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record` |  |
@@ -781,7 +786,6 @@ The audit, also model-written, read the manual, the tests and the code.
 | A replay node's join fails kafkajs's commits on forks for 5 minutes | Open: a regression since 0.4 | [kafkajs-commit-refused-after-replay-join](transactions/kafkajs-commit-refused-after-replay-join.md) | None |  |
 | `kafkajs_half_open_connection` | Open | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
-| `kafkajs_second_addition_lost` | Open: a regression since 0.4 | [kafkajs-second-addition-lost](transactions/kafkajs-second-addition-lost.md) | [Expected failure](../../tests/known_bugs/kafkajs_second_addition_lost.py) |  |
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
 | A restart of its coordinator fails the transaction of kafka-python with an old `api_version` | Open: a regression since 0.4 | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_unrecognized_kafka_python_commits_after_a_restart` |  |
 | `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork`, `test_later_trim_refuses_no_fork_of_a_fork_of_release_0_4` | 16 bytes for each descriptor |
@@ -903,6 +907,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `pool_terminate_hangs_after_append` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_terminates_a_worker_that_holds_the_interpreter_lock` | None |
 | `pool_worker_dies_with_its_forked_child` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | None: the handler is gone | None |
 | `daemonic_callback_append_recurses` | Fixed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_the_records_of_callbacks` | None |
+| `stream_below_horizon_loses_key` | Fixed | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | `test_stream_fails_if_compaction_passes_its_requested_end` | Such a stream fails at each pass during it |
 | `content_diff_ignores_cut_transaction` | Fixed | [content-diff-ignores-cut-transaction](reads/content-diff-ignores-cut-transaction.md) | `test_compares_a_transaction_that_the_fork_point_cuts`, `test_compares_the_records_of_a_cut_transaction_below_a_history_limit` | The diff reads the transaction's offsets. It is refused if they are deleted, and for some forks of release 0.4 |
 | `diff_after_promotion_invents_records` | Fixed | [diff-after-promotion-invents-records](reads/diff-after-promotion-invents-records.md) | `test_continuous_fork_equals_its_busy_parent_after_a_promotion` | 8 bytes in each prefix |
 | `query_join_of_subqueries_times_out` | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `joins_on_moved_expressions_have_an_index` | A join can copy its rows |
@@ -955,6 +960,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `aiokafka_sends_to_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `corrupt_batch_is_missing_from_commit` | Fixed | [commit-lacks-corrupt-batch](transactions/commit-lacks-corrupt-batch.md) | `test_batch_that_is_damaged_in_transit_is_repeated` | A batch that is always corrupt is retried |
 | After an abort, a reconnection made kafkajs commit keyed records twice | Fixed | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a reconnection fails a transaction in a topic with several partitions |
+| `kafkajs_second_addition_lost` | Fixed | [kafkajs-second-addition-lost](transactions/kafkajs-second-addition-lost.md) | `test_lost_addition_hides_no_record_of_a_transaction_with_one_participant` | After a reconnection to the coordinator, a commit to one partition can be refused, as in release 0.4 |
 | `kafkajs_stops_after_abort_and_lost_response` | Fixed | [kafkajs-stops-after-lost-response](transactions/kafkajs-stops-after-lost-response.md) | `test_lost_response_after_an_abort_fails_no_transaction` | None |
 | `recovery_repeats_transaction_epoch` | Fixed | [recovery-repeats-epoch](transactions/recovery-repeats-epoch.md) | `first_epoch_after_a_forced_recovery_takes_a_new_producer_id` | Not measured |
 
