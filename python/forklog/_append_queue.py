@@ -126,7 +126,7 @@ def _unregister_idle_queues(queues: list[AppendQueue]) -> None:
     with _registry_lock:
         for queue in queues:
             registered = _unflushed_queues.get(queue.key, [])
-            if queue in registered and not queue._appender.has_queued_records():
+            if queue in registered and not queue._appender.has_pending_deliveries():
                 registered.remove(queue)
                 if not registered:
                     del _unflushed_queues[queue.key]

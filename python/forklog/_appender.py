@@ -112,6 +112,9 @@ class Appender:
     def has_queued_records(self) -> bool:
         return (producer := self._producer) is not None and producer.has_queued_records()
 
+    def has_pending_deliveries(self) -> bool:
+        return (producer := self._producer) is not None and producer.has_pending_deliveries()
+
     def wait_for_deliveries(self) -> None:
         if producer := self._producer:
             producer.wait_for_deliveries()

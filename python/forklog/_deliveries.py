@@ -111,6 +111,12 @@ class TrackedProducer:
         with self._lock:
             return not all(future.done() for future in self._pending)
 
+    def has_pending_deliveries(self) -> bool:
+        """Whether `wait_for_deliveries` would wait outside a callback."""
+        awaits_return = not has_exit_check()
+        with self._lock:
+            return any(awaits_return or not item.has_started_callbacks for item in self._pending)
+
     def wait_for_deliveries(self) -> None:
         """Waits for the records that were queued before the call, so at most for
         `message.timeout.ms`. Other threads can keep the producer's queue from ever being empty."""
@@ -125,7 +131,6 @@ class TrackedProducer:
         for future in futures:
             while future in self._pending and (awaits_return or not future.has_started_callbacks):
                 self.client.flush(_FLUSH_TIMEOUT_S)
-                self._complete_futures()
                 self._run_callbacks()
 
     def wait_for_record(self, future: Delivery) -> None:
@@ -165,12 +170,19 @@ class TrackedProducer:
                     self._completed.append(future)
 
     def _run_callbacks(self) -> None:
-        """Runs those that are due at the call. Each can append, flush, and so add another."""
+        """Runs those that are due at the call. Each can append, flush, and so add another.
+        It sets one outcome at a time, so that only a callback's wait defers other callbacks."""
         # Another thread can take some of them.
         with contextlib.suppress(IndexError):
-            for _ in range(len(self._completed)):
-                future = self._completed.popleft()
+            for _ in range(len(self._completed) + len(self._outcomes)):
+                future, outcome = (
+                    (self._completed.popleft(), None)
+                    if self._completed
+                    else self._outcomes.popleft()
+                )
                 try:
+                    if outcome is not None:
+                        future.set_outcome(outcome)
                     future.run_callbacks()
                 finally:
                     with self._lock:
@@ -178,8 +190,7 @@ class TrackedProducer:
 
     def _poll_until_idle(self) -> None:
         while True:
-            self.client.poll(0 if self._completed else POLL_TIMEOUT_S)
-            self._complete_futures()
+            self.client.poll(0 if self._completed or self._outcomes else POLL_TIMEOUT_S)
             self._run_callbacks()
             with self._lock:
                 if not self._pending:

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import Future
 from pathlib import Path
 
 import forklog
@@ -327,3 +328,56 @@ def test_exception_in_a_block_defers_only_the_failures_that_were_not_received(
         client.get_topic(topic).flush()
     with pytest.raises(forklog.DeliveryError, match="1 records"):
         client.close()
+
+
+def test_block_awaits_the_due_callbacks_after_one_has_flushed(
+    cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    """The block ends once a callback's flush has given all futures their results."""
+    script = f"""
+import forklog, multiprocessing.util, signal, threading, time
+def run_task():
+    multiprocessing.util.Finalize(None, signal.pause, exitpriority=100)
+    are_added, has_flushed = threading.Event(), threading.Event()
+    with forklog.Client(
+        {cluster.bootstrap_servers!r}, client_id="service", kafka_config={{"linger.ms": 1000}}
+    ) as client:
+        topic = client.get_topic({topic!r})
+        def append_receipt(_):
+            if threading.current_thread() is not threading.main_thread():
+                are_added.wait()
+            topic.append_record("receipt", partition=0)
+            topic.flush()
+            has_flushed.set()
+            time.sleep(0.1)
+        for _ in range(10):
+            topic.append_record("order", partition=0).add_done_callback(append_receipt)
+        are_added.set()
+        has_flushed.wait()
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    pool.apply(run_task)
+"""
+    directory = Path(forklog.__file__).parents[1]
+    subprocess.run([sys.executable, "-c", script], cwd=directory, timeout=TIMEOUT_S, check=True)
+    assert sorted(api.read_values(topic)) == ["order"] * 10 + ["receipt"] * 10
+
+
+def test_future_gets_its_result_after_the_callbacks_of_earlier_ones(
+    cluster: Cluster, topic: str
+) -> None:
+    """Otherwise a later flush would run those callbacks, possibly under a lock that they need."""
+    config = {"linger.ms": 1000}
+    with forklog.Client(
+        cluster.bootstrap_servers, client_id="service", kafka_config=config
+    ) as client:
+        handle, offsets = client.get_topic(topic), list[int]()
+
+        def store_offset(future: Future[forklog.AppendReceipt]) -> None:
+            time.sleep(0.01)
+            offsets.append(future.result().offset)
+
+        futures = [handle.append_record("order", partition=0) for _ in range(20)]
+        for future in futures:
+            future.add_done_callback(store_offset)
+        futures[-1].result(TIMEOUT_S)
+        assert sorted(offsets)[:19] == list(range(19))
