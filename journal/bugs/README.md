@@ -630,7 +630,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 198 | 152 | 29 | 17 | 0 |
+| [Later finds](#later-finds) | 204 | 158 | 34 | 9 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -647,7 +647,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | --- | --- | --- | --- | --- |
 | `evicted_aiokafka_undoes_reset` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | An evicted member gets its uncommitted records again |
 | `old_cluster_acknowledges_after_claim` | Partly fixed: for all but a node that cannot read the store in time, for which it is proven unfixable | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`, `old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing` | `claim-objects` takes 10 s, and in a drill stops the original. While the store hangs, appends wait 2 s after a start or a pause |
-| `recovery_empties_split_partitions` | Partly fixed: by reading, not while a later split is imported and unfinished, or in two cases of a full survivor | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor`, `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `survivor_that_has_freed_the_moved_records_of_a_split_finishes_it_from_the_copies` | A second copy |
+| `recovery_empties_split_partitions` | Partly fixed: a repeated split stalls if a full survivor has freed only the records of forks, and by reading if the child's survivor has only some copies | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor`, `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `survivor_that_has_freed_the_moved_records_of_a_split_finishes_it_from_the_copies`, `survivor_that_has_missed_one_split_and_imported_an_unfinished_one_keeps_the_records_of_both`, `recovery_ends_although_the_survivor_has_freed_the_moved_records_of_only_a_fork` | A second copy |
 | `cut_off_nodes_serve_dropped_user` | Partly fixed: for all but services, for which it is proven unfixable | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [Expected failure](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Agents, and administrators other than `admin`, need the controller |
 | `kafkajs_commit_after_abort_loses_records` | Partly fixed: not for a delayed batch with an ignored failure or a timeout | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a lost connection can cost kafkajs its transaction |
 | `kafkajs_unkeyed_retry_stored_twice` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
@@ -733,7 +733,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `wide_shard_exhausts_memory` | Partly fixed: summaries still grow until retention, at a quarter of the rate | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `any_number_of_logs_with_many_chunks_makes_no_checkpoint_due`, `a_small_chunk_takes_at_most_16_bytes`, [`wide_topic_exceeds_memory`](../../tests/known_bugs/wide_topic_exceeds_memory.py) | A lookup decodes up to 128 summaries |
 | `pins_block_production` | Partly fixed: not for rising ingest without an effective size limit, or a lost node's replicas; testers rejected both proofs | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `lost_replica_is_rebuilt_although_a_fork_pins_its_history` | A new topic or a higher retention can be refused |
 | `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction`, `test_addition_is_late_after_its_coordinator_has_moved_away_and_back` | One more peer call through a replay node |
-| `kafkajs_cannot_commit_after_reconnection` | Partly fixed: not after the coordinator has moved, and no longer after `disconnect` in a transaction of several partitions | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_commit_succeeds_on_a_new_connection` | Not measured |
+| `kafkajs_cannot_commit_after_reconnection` | Partly fixed: only for a producer of one topic with one partition, whose coordinator has neither moved nor restarted. The script fails, as on release 0.4 | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_commit_to_a_sole_partition_succeeds_on_a_new_connection`, `test_commit_succeeds_on_a_new_connection`, `test_commit_to_a_sole_partition_succeeds_after_a_restart_of_its_coordinator` | Not measured |
 | `copy_on_fork_fences_production` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/copy_on_fork_fences_production.py) |  |
 | `fork_tails_prolong_split` | Fixed by a refusal | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped`, `split_is_abandoned_if_its_parent_gains_too_many_tails_during_the_copies`; neither ran without the fix | A shard with more than `max_split_tails` tails does not spread, and the status does not say so |
 | `pass_exceeds_batch_limit` | Fixed | [rewritten-batches](compaction/rewritten-batches.md) | `a_large_zstd_batch_keeps_its_distant_repetitions_compressed` | A partition whose batch would exceed 16 MiB stays uncompacted |
@@ -771,52 +771,52 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `latest_group_rereads_recreated_topic` | Open: a regression since 0.4, whose fix skipped records and was undone. It is proven unfixable after a crash or a join; the proof for a leave is unchecked | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_of_a_group_without_commits_ends_when_its_member_crashes` |  |
-| A sole member's delayed commit undoes its later one | Open: a regression of the fix for its own rejoin | [sole-member-undoes-later-commit](groups/sole-member-undoes-later-commit.md) | None |  |
-| `late_first_commit_skips_after_cutover` | Open: its proof is unchecked | [late-first-commit-skips-after-cutover](links/late-first-commit-skips-after-cutover.md) | `test_consumer_whose_first_commit_follows_the_cutover_skips_no_record` |  |
 | A request for a producer ID beyond the limit waits for a later second | Open | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `burst_of_producers_waits_for_no_later_second` |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
-| `callback_flush_recurses` | Open | [callback-flush-recurses](python/callback-flush-recurses.md) | None |  |
-| In a general overload, healthy nodes count as slow, and their leaders step down | Open | [overload-demotes-healthy-nodes](replication/overload-demotes-healthy-nodes.md) | None |  |
-| `pins_block_production_beside_free_nodes` | Open | [pins-block-production](resources/pins-block-production.md) | None |  |
-| After a restore, Java repeats records of a group that sarama has committed | Open: a regression of the fix for truncated offsets | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record` |  |
-| `consumer_without_record_skips` | Open | [consumer-without-record-skips](restores/consumer-without-record-skips.md) | `test_consumer_that_has_no_record_of_a_partition_skips_none_after_a_restore` |  |
-| A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4 | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | None |  |
-| A replay node's join fails kafkajs's commits on forks for 5 minutes | Open: a regression since 0.4 | [kafkajs-commit-refused-after-replay-join](transactions/kafkajs-commit-refused-after-replay-join.md) | None |  |
-| `kafkajs_half_open_connection` | Open | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
+| `pins_block_production_beside_free_nodes` | Open: no fix was attempted | [pins-block-production](resources/pins-block-production.md) | `replicas_that_a_fork_fills_move_to_larger_nodes` |  |
+| A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
+| `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and its proof is unchecked | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
 | A restart of its coordinator fails the transaction of kafka-python with an old `api_version` | Open: a regression since 0.4 | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_unrecognized_kafka_python_commits_after_a_restart` |  |
 | `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork`, `test_later_trim_refuses_no_fork_of_a_fork_of_release_0_4` | 16 bytes for each descriptor |
 | A stalled listener refused a connection that followed a name's reuse | Partly fixed: not after a stall of 1 s | [stalled-listener-refuses-new-connection](late-requests/stalled-listener-refuses-new-connection.md) | `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause` | One system call for each connection after a stall |
-| `chained_links_split_transaction` | Partly fixed: by reasoning, not for topics that arrive from different clusters | [chained-links-split-transaction](links/chained-links-split-transaction.md) | `test_branch_over_two_links_of_the_source_has_no_part_of_a_transaction` | Such a branch is refused; one more entry in each shard every 2 s |
-| `continuous_branch_skips_added_output` | Partly fixed: by reasoning, not at a past point of a parent with own records | [continuous-branch-skips-added-output](links/continuous-branch-skips-added-output.md) | `test_branch_skips_no_input_whose_output_an_added_topic_lacks` | None |
-| `cutover_hides_records_of_old_retention` | Partly fixed: the copy still deletes, and the cut-over misses that with `retention.bytes` or old timestamps | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention` | Such a cut-over needs `--accept-deleted-records` |
+| `chained_links_split_transaction` | Partly fixed: by reasoning, not after the middle cluster's cut-over, or for an original beside a copy that has returned | [chained-links-split-transaction](links/chained-links-split-transaction.md) | `test_branch_over_two_links_of_the_source_has_no_part_of_a_transaction`, `test_branch_over_two_sources_has_no_part_of_a_transaction` | Such a branch is refused, also if its origins are unrelated; one more entry in each shard every 2 s |
+| `cutover_hides_records_of_old_retention` | Partly fixed: the copy still deletes, and the cut-over misses that for old timestamps under a finite `retention.ms` | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention` | Such a cut-over needs `--accept-deleted-records` |
 | `link_needs_source_controller` | Partly fixed: a regression since 0.4; not for holes of compaction, or a 0.4 source | [link-needs-source-controller](links/link-needs-source-controller.md) | `test_aborted_transaction_is_copied_without_the_controller_of_the_source` | None |
+| `linked_continuous_fork_splits_transaction` | Partly fixed, by a refusal: by reasoning, not for other kinds of fork, or a link that release 0.4 has created | [linked-continuous-fork-splits-transaction](links/linked-continuous-fork-splits-transaction.md) | `test_continuous_fork_of_a_following_copy_is_refused_as_a_source` | Such a link is refused even without transactions |
 | `linked_fork_lacks_keys_after_policy_change` | Partly fixed: not through a cluster of release 0.4, or for holes copied before protocol version 7 | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused`, `test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused` | A description of the topic for each fetch with holes |
+| `staged_cutover_splits_transaction` | Partly fixed: by reasoning, not in a copy of such a cluster | [staged-cutover-splits-transaction](links/staged-cutover-splits-transaction.md) | `test_branch_over_a_cut_over_link_and_a_following_one_has_whole_transactions` | Such a branch waits about 2 s, and is refused while the following link does not run |
+| `unreadable_topic_blocks_linked_forks` | Partly fixed: by reading, not for a topic that has metadata, but whose offsets cannot be listed | [unreadable-topic-blocks-forks](links/unreadable-topic-blocks-forks.md) | `test_topic_that_the_source_has_dropped_refuses_no_fork_of_another`, `test_only_forked_partitions_refuse_a_fork_of_a_continuous_fork` | One Metadata request for each sample |
 | `narrow_fork_refused_after_trim` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
 | `pass_invents_conflict_with_history` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
 | `pass_invents_promotion_conflict` | Partly fixed: a regression since 0.4; no record is dropped, but the fork is refused | [pass-invents-conflict](promotion/pass-invents-conflict.md) | `test_pass_makes_no_certain_conflict_of_a_record_within_another_transaction`, `test_record_within_another_transaction_refuses_no_promotion_after_a_pass` | A real conflict with such a record cannot be skipped |
-| `repeated_promotion_leaves_split_transaction` | Partly fixed: by reasoning, a delayed request can finish a later promotion whose hand-written limits add up to its count | [repeated-promotion-leaves-split-transaction](promotion/repeated-promotion-leaves-split-transaction.md) | `request_with_a_count_finishes_a_transaction_and_takes_no_later_record` | None |
-| `bounded_stream_misses_compacted_key` | Partly fixed: not if an earlier pass had passed `end_offset` | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | `test_stream_fails_if_compaction_passes_its_requested_end` | One more empty read |
+| `repeated_promotion_leaves_split_transaction` | Partly fixed: a delayed request can finish a transaction of a later promotion whose hand-written limits add up to its count | [repeated-promotion-leaves-split-transaction](promotion/repeated-promotion-leaves-split-transaction.md) | `request_with_a_count_finishes_a_transaction_and_takes_no_later_record`, `delayed_request_with_a_count_finishes_no_transaction_of_a_later_one` | None |
+| `bounded_stream_misses_compacted_key` | Partly fixed: not for a pass that ends during the first page | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | `test_stream_fails_if_compaction_passes_its_requested_end` | One more empty read |
 | Queries refused `AS MATERIALIZED`, and the name of a subquery's expression | Partly fixed: not for a name that the subquery also has in quotes | [query-refuses-valid-sqlite](reads/query-refuses-valid-sqlite.md) | [`queries.sql`](../../crates/query/tests/queries.sql), `subquery_can_use_the_name_of_its_own_unaliased_column` | A subquery's columns can be parsed twice |
 | A replay node reported erased cache entries as corrupt | Partly fixed: by reading, not after a crash inside an erasure, or for a read that overlaps one | [erased-entries-look-corrupt](replay-nodes/erased-entries-look-corrupt.md) | `erased_entries_are_not_recovered_after_a_restart` | One write of each affected table |
+| In a general overload, healthy nodes count as slow, and their leaders step down | Partly fixed: a healthy node still counted as slow in 1 of 3 runs, and a much slower node is not found. Neither has an expected failure | [overload-demotes-healthy-nodes](replication/overload-demotes-healthy-nodes.md) | `overload_makes_no_node_slow_whose_round_trips_are_like_those_of_other_saturated_links` | In an overload, a link must be slower than before to be found |
 | After a second slow link, a handover takes 19 s | Partly fixed: not if the same node was demoted in the last 30 s | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `only_slow_link_displaces_a_recovered_node_at_once_unless_it_has_just_had_its_turn` | Not measured |
 | `aiokafka_assignment_never_commits_after_reset` | Partly fixed: a regression since 0.4; not in a group that may have had members, which is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_aiokafka_with_its_own_assignment_replaces_a_reset_on_a_new_connection`, `aiokafka_with_its_own_assignment_replaces_a_reset_after_the_members_have_exited` | 8 KiB in each shard |
 | `former_member_undoes_reset_after_restart` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | A confirmed read for such a commit, and 13 bytes for a mark |
-| `commit_relabels_truncated_offset` | Partly fixed: only for Java; the script still fails | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing` | Java can repeat records after sarama's commits |
-| A consumer with its own assignment skips records after a restore | Partly fixed: proven unfixable for clients without leader epochs; open for forks, a second restore of one backup, and a topic that the backup lacks | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery` | After a restore or a recovery, one small entry for each election |
+| After a restore, Java repeats records of a group that sarama has committed | Partly fixed: a regression since 0.4; not if sarama keeps its partitions across the restore. sarama itself was not run | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record` | The remainder affects each client, not only Java |
+| `commit_relabels_truncated_offset` | Partly fixed: not for the offsets of forks, those that a link or a branch copies, or the lag | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing`, `test_group_advances_from_the_end_of_a_restore` | After a restore or a recovery, OffsetFetch reads each shard of a partition without a later commit |
+| A consumer with its own assignment skips records after a restore | Partly fixed: proven unfixable for clients without leader epochs; open for forks, a second restore of one backup, and a topic that was recreated since the backup | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery`, `test_assigned_consumer_skips_no_record_of_a_topic_that_the_backup_lacks` | After a restore or a recovery, one small entry for each election |
+| A replay node's join fails kafkajs's commits on forks for 5 minutes | Partly fixed: not while another replay node does not serve, or for a join during the transaction, which have no test | [kafkajs-commit-refused-after-replay-join](transactions/kafkajs-commit-refused-after-replay-join.md) | `test_metadata_of_another_producer_fails_no_commit` | None |
 | `kafkajs_commits_without_moved_partition` | Partly fixed: not in some transactions with a second send | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md), [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit |
 | kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Partly fixed: not after an ignored failure of `send`, or a timeout; the only known fix ends the producer at each abort | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` | A harmless retry fails its transaction |
-| kafkajs committed without records of an unkeyed send after a lost request | Partly fixed: not after a lost second addition or a half-open connection, nor by reasoning after a timeout | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_of_a_send_without_keys_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
+| kafkajs committed without records of an unkeyed send after a lost request | Partly fixed: not after a lost first addition or a half-open connection, nor by reasoning after a timeout | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_of_a_send_without_keys_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
 | `kafkajs_keyed_retry_after_added_partitions` | Partly fixed: by reasoning, not after a retry that leaves no trace | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_after_added_partitions_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
 | `kafkajs_metadata_from_connect_hides_batch` | Partly fixed: by reasoning, not if the former leader leaves no trace of the retry | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_metadata_from_the_connection_hides_no_batch_of_a_lost_node`, `test_metadata_from_before_the_first_transaction_hides_no_batch` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
 | `kafkajs_second_send_hides_omitted_batch` | Partly fixed: by reasoning, not if a leader's move precedes InitProducerId and leaves no trace | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_second_send_hides_no_omitted_batch` | A whole transaction is refused after its coordinator's move, or a retry at a new leader |
-| kafkajs committed without an addition that was lost with its coordinator | Partly fixed: not if one partition remains, nor by reasoning in a narrower race | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_addition_that_is_lost_with_its_coordinator_hides_no_batch` | A move of the coordinator fails the transaction |
+| kafkajs committed without an addition that was lost with its coordinator | Partly fixed: by reasoning, not in a narrower race | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_addition_that_is_lost_with_its_coordinator_hides_no_batch` | A move of the coordinator fails the transaction |
 | An election failed a whole kafkajs transaction | Partly fixed: not if the client reads Metadata in it, or its coordinator moves; the proof for a crashed leader is unchecked | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_handover_after_the_last_send_fails_no_commit`, `test_retry_at_a_new_leader_fails_no_commit` | After a move, each commit of several partitions calls all nodes |
 | `split_batch_fails_commit_with_api_version` | Partly fixed: with its own `client_id`, not for a fork or a batch above 16 MiB | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch`, `test_other_records_do_not_replace_an_oversized_batch` | None |
 | `pinned_api_version_fails_after_abort` | Partly fixed: a regression since 0.4; only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch`, `test_unrecognized_kafka_python_reconnects_after_an_abort` | None |
+| `latest_group_rereads_recreated_topic` | Proven unfixable, after a crash, a join or a leave. It is a regression since 0.4, whose fix skipped records and was undone | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_of_a_group_without_commits_ends_when_its_member_crashes` |  |
+| `late_first_commit_skips_after_cutover` | Proven unfixable | [late-first-commit-skips-after-cutover](links/late-first-commit-skips-after-cutover.md) | `test_consumer_whose_first_commit_follows_the_cutover_skips_no_record` |  |
+| `consumer_without_record_skips` | Proven unfixable | [consumer-without-record-skips](restores/consumer-without-record-skips.md) | `test_consumer_that_has_no_record_of_a_partition_skips_none_after_a_restore` |  |
 | `child_of_rerun_skips_input` | Fixed | [child-of-rerun-skips-input](branches/child-of-rerun-skips-input.md) | `test_rerun_reads_each_partition_without_an_offset_from_its_start` | None |
 | `offset_metadata_stops_branch_points` | Fixed | [metadata-stops-branch-points](branches/metadata-stops-branch-points.md) | `test_large_metadata_of_one_group_stops_no_branch_point` | Above 1 MiB of metadata, the largest groups cannot be copied from a point |
 | `pass_ignores_answered_config_change` | Fixed | [pass-ignores-answered-config-change](compaction/pass-ignores-answered-config-change.md) | [`test_config_changes.py`](../../tests/compaction/test_config_changes.py) | Such a change needs the topic's shards |
@@ -827,12 +827,14 @@ The audit, also model-written, read the manual, the tests and the code.
 | `insertion_at_start_of_compacted_topic_never_ends` | Fixed | [insertion-into-empty-compacted-fork](forks/insertion-into-empty-compacted-fork.md) | `test_fork_at_the_start_of_a_compacted_partition_takes_an_insertion` | None |
 | A wide rerun could exceed the limit of copied offsets | Fixed | [trim-passes-rerun-input](forks/trim-passes-rerun-input.md) | `unread_inputs_can_exceed_the_limit_of_copied_offsets` | A larger command |
 | An agent's members kept each other in the unresolved scope | Fixed | [agent-members-stay-unresolved](groups/agent-members-stay-unresolved.md) | `members_of_an_agent_leave_the_unresolved_scope_once_their_name_exists` | None |
+| A commit that was sent after an election was refused as late | Fixed | [commit-refused-after-election](groups/commit-refused-after-election.md) | `commit_sent_after_the_election_is_not_refused_as_late`, which did not run without the fix | None |
 | `former_member_cannot_commit_after_election` | Fixed | [former-member-cannot-commit-after-election](groups/former-member-cannot-commit-after-election.md) | `former_member_with_its_own_assignment_commits_after_a_failover` | The rule for former members applies only to aiokafka |
 | kafkajs read a partition of a recreated topic twice | Fixed | [kafkajs-rereads-after-its-own-rejoin](groups/kafkajs-rereads-after-its-own-rejoin.md) | `sole_member_commits_with_the_generation_before_its_rejoins`, `test_first_commit_of_a_member_is_refused_only_if_the_new_log_repeats_offsets` | The coordinator accepts some commits that Kafka refuses |
 | `member_removal_ends_recreated_start` | Fixed | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_outlives_a_leave_and_a_removal_by_instance_id` | A group that never commits reads the topic again |
 | `uncommitted_group_skips_recreated_topic` | Fixed | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_outlives_a_join_and_the_end_of_a_session` | A group that never commits reads the topic again |
 | `offset_monitor_ends_recreated_start` | Fixed | [monitor-ends-first-offset](groups/monitor-ends-first-offset.md) | `offset_fetch_of_a_monitor_does_not_end_the_first_offset` | None |
 | `replaced_member_fences_successor` | Fixed | [replaced-member-fences-successor](groups/replaced-member-fences-successor.md) | `replaced_static_member_is_fenced_after_a_failover` | A static member's ID is 41 bytes longer |
+| A sole member's delayed commit undid its later one | Fixed: no release has it | [sole-member-undoes-later-commit](groups/sole-member-undoes-later-commit.md) | `test_delayed_commit_of_a_sole_member_does_not_undo_its_later_one` | 16 bytes for each member |
 | `consume_json_prints_text_as_base64` | Fixed | [cli-prints-text-as-base64](interfaces/cli-prints-text-as-base64.md) | `test_json_has_all_text_as_strings` | None |
 | `consume_commits_unprinted_records` | Fixed | [consume-commits-unprinted-records](interfaces/consume-commits-unprinted-records.md) | `test_signal_commits_no_unprinted_record` | None |
 | `consume_ignores_pending_offsets`, `consume_accepts_offset_above_end`, `consume_misses_added_partition`, `relative_time_uses_client_clock` | Fixed | [consume-starts-at-wrong-offsets](interfaces/consume-starts-at-wrong-offsets.md) | [`test_consume_positions.py`](../../tests/operations/test_consume_positions.py) | A status request for a relative time |
@@ -849,6 +851,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `compacted_copy_refuses_forks` | Fixed | [compacted-copy-refuses-forks](links/compacted-copy-refuses-forks.md) | `test_holes_of_aborts_refuse_no_fork_of_a_compacted_copy` | None |
 | `compacted_link_misses_truncation` | Fixed | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `test_link_stops_after_a_recovery_whose_last_copied_offset_is_compacted` | A recovery that has lost nothing, or a split of a 0.4 source, can stop a partition |
 | `link_misses_recovery_at_source_start` | Fixed | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `reports_the_absence_of_the_last_record_if_the_source_starts_at_the_end_of_the_copy` | A recovery that has lost nothing can stop a partition |
+| `continuous_branch_skips_added_output` | Fixed | [continuous-branch-skips-added-output](links/continuous-branch-skips-added-output.md) | `test_branch_skips_no_input_whose_output_an_added_topic_lacks`, `test_branch_that_races_a_first_copy_skips_no_input` | One more read of the copies' states |
 | `cut_over_source_hides_transactions` | Fixed | [cut-over-source-hides-transactions](links/cut-over-source-hides-transactions.md) | `test_copy_of_a_cut_over_copy_is_forked_only_with_whole_transactions` | A description of the source after more fetches |
 | `cutover_skips_input_of_reset_group` | Fixed | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | `test_cutover_refuses_a_group_whose_input_only_the_source_still_has` | More cut-overs need `--keep-offsets` |
 | `cutover_accepts_trimmed_group_offset` | Fixed | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | `test_cutover_refuses_a_group_whose_input_only_the_source_still_has` | An abandoned group needs `--keep-offsets` |
@@ -864,6 +867,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | A resumed link accepted later losses | Fixed | [resume-accepts-later-losses](links/resume-accepts-later-losses.md) | `test_resume_accepts_no_later_loss` | A copy with holes can stop again while it catches up |
 | `second_process_stops_samples` | Fixed | [second-process-stops-samples](links/second-process-stops-samples.md) | `test_open_transaction_of_another_topic_refuses_no_fork_with_two_processes` | The first sample can take 2 s |
 | `source_fault_invents_transactions` | Fixed | [source-fault-invents-transactions](links/source-fault-invents-transactions.md) | `test_aborted_transaction_is_copied_without_the_controller_of_the_source` | One more connection to the source |
+| `stale_sample_refuses_chained_fork` | Fixed | [stale-sample-refuses-chained-fork](links/stale-sample-refuses-chained-fork.md) | `test_open_transaction_in_a_topic_of_the_source_refuses_no_fork_of_a_chained_copy` | None |
 | `link_stalls_behind_unavailable_partition` | Fixed | [unavailable-shard-stalls-link](links/unavailable-shard-stalls-link.md) | `test_unavailable_shard_of_the_source_stops_only_its_own_partitions` | None |
 | `recovery_records_split_twice` | Fixed | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `recovery_from_a_map_with_an_announced_split_records_the_split_once` | One copy of the map for each recovery |
 | A replay node reported a repacked object as missing | Fixed | [repacked-object-reported-missing](object-store/repacked-object-reported-missing.md) | `a_replay_node_reads_a_chunk_that_was_repacked_after_it_was_listed` | None |
@@ -895,6 +899,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `promotion_overwrites_without_split_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `resumed_promotion_overwrites_nothing_for_the_transaction_of_an_earlier_one` | One more query of the catalog for each promotion |
 | `retried_promotion_splits_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `concurrent_promotions_split_no_transaction` | One more query of the catalog for each promotion |
 | `resumed_promotion_stays_split_after_append` | Fixed | [resumed-promotion-stays-split-after-append](promotion/resumed-promotion-stays-split-after-append.md) | `repetition_finishes_a_transaction_although_the_fork_has_later_records` | One more query of the catalog for each promotion |
+| `callback_flush_recurses` | Fixed | [callback-flush-recurses](python/callback-flush-recurses.md) | `test_callbacks_that_flush_store_their_records` | The package overrides a private method of `Future` |
 | `python_0_4_diff_fails` | Fixed | [package-0-4-diff-fails](python/package-0-4-diff-fails.md) | `test_counts_of_offsets_have_their_name_and_that_of_release_0_4` | Each count is sent twice |
 | `python_branch_exit_abandons_fork_handle` | Fixed | [python-drop-selects-wrong-queues](python/python-drop-selects-wrong-queues.md) | `test_end_of_a_branch_leaves_no_record_in_the_queues_of_its_owner` | None |
 | A refused `drop()` of a topic failed its queued records | Fixed | [python-drop-selects-wrong-queues](python/python-drop-selects-wrong-queues.md) | `test_refused_drop_of_a_topic_keeps_its_queued_records` | None |
@@ -910,6 +915,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `stream_below_horizon_loses_key` | Fixed | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | `test_stream_fails_if_compaction_passes_its_requested_end` | Such a stream fails at each pass during it |
 | `content_diff_ignores_cut_transaction` | Fixed | [content-diff-ignores-cut-transaction](reads/content-diff-ignores-cut-transaction.md) | `test_compares_a_transaction_that_the_fork_point_cuts`, `test_compares_the_records_of_a_cut_transaction_below_a_history_limit` | The diff reads the transaction's offsets. It is refused if they are deleted, and for some forks of release 0.4 |
 | `diff_after_promotion_invents_records` | Fixed | [diff-after-promotion-invents-records](reads/diff-after-promotion-invents-records.md) | `test_continuous_fork_equals_its_busy_parent_after_a_promotion` | 8 bytes in each prefix |
+| A Java consumer stalled after its fetch session switched from names to IDs | Fixed | [fetch-session-mixes-names-and-ids](reads/fetch-session-mixes-names-and-ids.md) | `test_switch_between_topic_names_and_ids_requires_a_full_fetch` | One full fetch and one metadata request for each switch |
 | `query_join_of_subqueries_times_out` | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `joins_on_moved_expressions_have_an_index` | A join can copy its rows |
 | Subqueries with `NATURAL` or `json_type` exceeded the memory limit | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `natural_join_of_named_aggregates_is_split`, `subquery_with_json_type_keeps_no_valid_document` | None |
 | A query of `pragma_table_info` with invalid UTF-8 ended a node | Fixed | [query-aborts-nodes](reads/query-aborts-nodes.md) | `test_queries_that_ended_nodes_get_a_result_or_an_error` | None |
@@ -991,7 +997,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | --- | --- | --- | --- | --- |
 | kafkajs stores a retry twice if sends overlap or span partitions | Proven unfixable | [kafkajs-resequenced-retry](producers/kafkajs-resequenced-retry.md) | [`kafkajs_stores_retry_twice`](../../tests/known_bugs/kafkajs_stores_retry_twice.py) |  |
 | So does one awaited record without a key or partition | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [`kafkajs_unkeyed_retry_stored_twice`](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
-| A delayed deletion of a group erases a later commit | Partly fixed: for Java; proven unfixable for librdkafka, kafka-python and kafkajs; open for Go clients | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_deletion_by_java_is_refused_once_after_a_later_commit`, [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py) | One more attempt of Java's deletion |
+| A delayed deletion of a group erases a later commit | Partly fixed: for Java, and franz-go from 1.22.5; proven unfixable for librdkafka, kafka-python and kafkajs; open for sarama and earlier franz-go | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_deletion_by_java_is_refused_once_after_a_later_commit`, [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py), `test_deletion_by_franz_go_is_refused_once_after_a_later_commit` | One more attempt of such a deletion |
 | A delayed pipelined request counts as recent | Partly fixed: for the appends of aiokafka, and of idempotent producers other than kafkajs and sarama 1.22; proven unfixable with `acks=0` | [pipelined-append-reaches-newer-log](late-requests/pipelined-append-reaches-newer-log.md), [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_only_the_retry_of_a_refused_batch_reaches_the_newer_log`, [`test_pipelined_appends.py`](../../tests/consistency/test_pipelined_appends.py) | One retriable error on each older connection after a reuse; without idempotence, aiokafka's connection ends |
 | A node votes on a rolled-back block snapshot | Proven unfixable | [disk-rollback](restores/disk-rollback.md) | [`disk_rollback_loses_records`](../../tests/known_bugs/disk_rollback_loses_records.py) |  |
 | A snapshot from before the cluster grew leads alone | Proven unfixable | [restored-first-node-leads-alone](restores/restored-first-node-leads-alone.md) | [`restored_first_node_leads_alone`](../../tests/known_bugs/restored_first_node_leads_alone.py) |  |
@@ -1021,7 +1027,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Under a reused name, another log's position is refused | Proven unfixable | [new-name-counts-as-reused](reused-names/new-name-counts-as-reused.md) | `test_position_with_an_earlier_epoch_is_refused_only_under_a_reused_name` |  |
 | A fork of a linked topic has a part of a transaction | Partly fixed: not through a cluster of release 0.4, or for records copied before protocol version 7 | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions` | A fork at the end is refused while transactions overlap for 5 s. Two ListOffsets and one entry in each shard, up to every 50 ms |
 | A link from Kafka before 3.1 appends the records of a recreated topic | Fixed | [source-without-topic-ids](links/source-without-topic-ids.md) | `test_source_that_cannot_fetch_by_topic_id_is_refused` | Such a source is refused |
-| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: proven unfixable for a complete transaction; the proof for pending markers has no verdict; three cases of splits remain by reading | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`, `forced_recovery_keeps_all_or_none_of_a_decided_transaction` | A second copy; open transactions must abort |
+| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: proven unfixable for a complete transaction; the proof for pending markers has no verdict; a repeated split can stall | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`, `forced_recovery_keeps_all_or_none_of_a_decided_transaction` | A second copy; open transactions must abort |
 | kafka-python reports a stopped fork early | Proven unfixable | [stopped-fork-ends](forks/stopped-fork-ends.md) | [`stopped_fork_interrupts_kafka_python`](../../tests/known_bugs/stopped_fork_interrupts_kafka_python.py) |  |
 | An erased node that restarts again confirms an old map | Fixed | [restarted-empty-node-confirms-old-map](reads/restarted-empty-node-confirms-old-map.md) | `test_restart_does_not_confirm_an_old_map` | None |
 

@@ -32,5 +32,14 @@ Model-written testers and developers reported these after the fixes. None has a 
 | `cluster status --check` fails throughout a store's move at protocol version 6, and after a restore during a move | Not examined |
 | A large listing of transactions holds its class's lock while it waits for memory | By reading |
 | A librdkafka member's commit failed with `COORDINATOR_LOAD_IN_PROGRESS` during a graceful rolling restart | Seen once, on an overloaded host |
-| A Java consumer of the consumer protocol read nothing from one partition of a recreated fork for 60 s | Seen once |
 | Two librdkafka admin clients that reset one partition's offset in turn got `COORDINATOR_LOAD_IN_PROGRESS` without a fault | 2 of 6 calls, also on `e094e5c3` |
+| Under CPU contention, a replica was still catching up after 60 or 120 s, or a move did not end | All five heavy runs on `91245406` at load averages of 140 to 200; one at about 50 passed. By reading, `catch_up.rs` takes 12 ms of heartbeat delay for congestion |
+| `cluster remove` exceeded 60 s in `test_growing_restarting_and_shrinking_cause_no_client_error` | Three runs at load averages of 150 to 200, one of them on `91245406` |
+| Beside a follower with a slow link, the producer's rate fell to 6 MB/s after 15 s | 1 of 3 runs on `91245406`. It fell to 0 in both runs of release 0.4 |
+| A node installed three snapshots of one shard in 80 s without catching up | One run on an overloaded host. It also logged the replacement of one missing or truncated object three times |
+| After a forced recovery, the retry of a commit that only the lost replicas had can get an abortable error, although intact partitions show its records | By reading `check_decision` |
+| A transaction that is open since release 0.4 has no start term, by which a forced recovery is detected | By reading |
+| A stream with `follow` and `end_offset` can fail after its last record, if a trim or a drop precedes its last read | By reading |
+| The derived checker's `read_with_librdkafka` does not compare its end with the compaction horizon | By reading |
+| With exactly-once and a connector's own `offsets.storage.topic`, Kafka Connect 4.3's `DELETE /offsets` times out after 90 s | Also with release 0.4. It follows an `IllegalStateException` inside Connect |
+| A first `cluster init` printed "The cluster already exists" | 2 of 2 runs with throttled nodes, presumably from its own retry |
