@@ -8,6 +8,7 @@ from confluent_kafka import KafkaException, Producer
 from support.cluster import run_cluster
 from support.links import read_contents
 from support.recovery import choose_shard_majority, recover_shards
+from support.releases import get_release_binary, upgrade_nodes
 from support.transactions import start_producer, write_value
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -88,3 +89,36 @@ def test_transaction_whose_start_is_lost_cannot_commit(
             return values if b"later" in values else []
 
         assert sorted(wait_until(read_values, "the commit")) == [b"earlier", b"later"]
+
+
+def test_producer_from_release_0_4_cannot_commit_after_its_start_is_lost(tmp_path: Path) -> None:
+    """The survivor has none of the producer's commands at protocol 7."""
+    with run_cluster(tmp_path, binary=get_release_binary("0.4"), node_count=3) as cluster:
+        cluster.create_topic("earlier", 1)
+        cluster.create_topic("ledger", 2)
+        config = {"transaction.timeout.ms": 600_000, "reconnect.backoff.max.ms": 500}
+        producer = start_producer(cluster, "payer", **config, log_level=0)
+        write_value(producer, "earlier", b"first")
+        producer.commit_transaction(TIMEOUT_S)
+        upgrade_nodes(cluster)
+        # Without node 2, the creation needs node 1, whose catalog then has protocol 7.
+        cluster.stop_nodes([2])
+        cluster.create_topic("upgraded", 1)
+        cluster.restart_nodes([2])
+        cluster.wait_until_healthy()
+        cluster.stop_nodes([1])
+        producer.begin_transaction()
+        producer.produce("ledger", b"debit", partition=0)
+        assert producer.flush(TIMEOUT_S) == 0
+        cluster.kill_nodes([2, 3])
+        cluster.start_nodes([1])
+        recover_shards(cluster, [2, 3], 1)
+        with pytest.raises(KafkaException) as caught:
+            producer.produce("ledger", b"credit", partition=1)
+            producer.commit_transaction(TIMEOUT_S)
+        assert caught.value.args[0].txn_requires_abort(), caught.value
+        producer.abort_transaction(TIMEOUT_S)
+        write_value(producer, "ledger", b"later")
+        producer.commit_transaction(TIMEOUT_S)
+        contents = wait_until(lambda: read_contents(cluster, "ledger"), "the commit")
+        assert [value for _, _, value, _ in contents.values()] == [b"later"]

@@ -11,9 +11,12 @@ import aiokafka
 import confluent_kafka
 import kafka
 import pytest
+from kafka.protocol.metadata import FindCoordinatorRequest
+from kafka.protocol.producer import AddPartitionsToTxnRequest, EndTxnRequest
 
 from support.cluster import Cluster, run_cluster
 from support.proxy import HookProxy
+from support.raw import RawClient, retry_request
 from support.tcp_proxy import Link
 from support.transactions import read_committed, start_producer, write_value
 from support.waiting import TIMEOUT_S
@@ -177,6 +180,32 @@ def test_unrecognized_kafka_python_commits_after_a_restart(tmp_path: Path) -> No
             cluster.wait_until_healthy()
             commit_records(producer, [("orders", b"second")])
         assert read_committed(cluster, "orders") == [b"first", b"second"]
+
+
+@pytest.mark.parametrize(
+    ("client_id", "expected_code"),
+    [("kafka-python-producer-1", 0), ("kafkajs", kafka.errors.InvalidTxnStateError.errno)],
+)
+def test_client_id_identifies_kafka_python_without_api_versions(
+    raw: RawClient, topic: str, client_id: str, expected_code: int
+) -> None:
+    """Like kafkajs, kafka-python 2 omits ApiVersions. Only kafkajs's commit needs each batch."""
+    lookup = FindCoordinatorRequest(version=3, key=topic, key_type=1)
+    node_id = retry_request(lambda: raw.connect_node().call(lookup)).node_id
+    connection = raw.connect_node(node_id, client_id=client_id)
+    producer = retry_request(lambda: connection.init_producer(topic))
+    fields = {
+        "transactional_id": topic,
+        "producer_id": producer.producer_id,
+        "producer_epoch": producer.producer_epoch,
+    }
+    topics = [AddPartitionsToTxnRequest.AddPartitionsToTxnTopic(name=topic, partitions=[0])]
+    addition = {
+        f"v3_and_below_{key}": value for key, value in (fields | {"topics": topics}).items()
+    }
+    connection.call(AddPartitionsToTxnRequest(version=1, **addition))
+    response = connection.call(EndTxnRequest(version=1, committed=True, **fields))
+    assert response.error_code == expected_code
 
 
 def test_unrecognized_kafka_python_commits_after_a_reconnection_to_its_coordinator(

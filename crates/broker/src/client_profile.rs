@@ -85,6 +85,9 @@ pub(crate) struct ClientProfile {
     library: ClientLibrary,
     has_software_name: bool,
     is_kafka_python: bool,
+    /// Also without ApiVersions, which kafka-python 2 and kafkajs send only on their first connection.
+    /// It does not imply `is_kafka_python`, since kafka-python 2 splits no batch.
+    has_kafka_python_client_id: bool,
     /// `None` for another library, or an unknown version.
     librdkafka_version: Option<(u32, u32)>,
     /// Likewise.
@@ -109,6 +112,11 @@ impl ClientProfile {
         if name == PYTHON_PACKAGE_NAME {
             self.bound_fork_id = version.strip_prefix("fork-").and_then(|text| text.parse().ok());
         }
+    }
+
+    /// Call it for each request of the handshake.
+    pub fn record_client_id(&mut self, client_id: &str) {
+        self.has_kafka_python_client_id = client_id.starts_with(KAFKA_PYTHON_PRODUCER_PREFIX);
     }
 
     /// Call it before handling a request that is not pipelined.
@@ -174,6 +182,7 @@ impl ClientProfile {
     pub fn may_be_kafkajs(&self) -> bool {
         self.library == ClientLibrary::Other
             && !(self.has_software_name || self.has_api_versions_0 || self.is_kafka_python)
+            && !self.has_kafka_python_client_id
     }
 
     pub fn may_be_kafkajs_producer(&self, metadata_version: i16) -> bool {

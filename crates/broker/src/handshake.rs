@@ -107,6 +107,7 @@ impl Handshake<'_> {
     ) -> io::Result<Option<RawRequest>> {
         loop {
             let RawRequest { header, body } = self.read_request(stream).await?;
+            self.client.profile.record_client_id(header.client_id.as_deref().unwrap_or_default());
             match ApiKey::try_from(header.request_api_key) {
                 Ok(ApiKey::ApiVersions) => {
                     self.record_client_software(&header, body.clone());

@@ -68,9 +68,9 @@ impl ShardService {
         Ok(false)
     }
 
-    /// Returns the entry that the recovered shard must apply before it serves, if it takes part in a
-    /// split. A parent without its freeze would acknowledge appends to logs that its release deletes,
-    /// and a child without its origin would coordinate no group.
+    /// Returns the entry that the recovered shard must apply before it serves. A parent without its
+    /// freeze would acknowledge appends to logs that its release deletes, a child without its origin
+    /// would coordinate no group, and a coordinator could commit a transaction whose start is lost.
     pub async fn create_split_recovery(&self, shard_id: ShardId) -> Result<Option<Bytes>> {
         let map = self.cluster.read_map(Freshness::Linearizable(TrafficClass::Production)).await?;
         let queued = map.topology.queued_splits.get(&shard_id).into_iter().flatten();
@@ -95,8 +95,9 @@ impl ShardService {
             origin =
                 Some(SplitExport::create_empty_state(*split, stored.into_iter().fold(0, u64::max)));
         }
-        let is_required = origin.is_some() || !splits.is_empty();
-        Ok(is_required
-            .then(|| encode(&ShardCommand::Split(SplitCommand::Recover { origin, splits }))))
+        let has_guards = map.supports(Feature::TransactionGuards);
+        let is_required = has_guards || origin.is_some() || !splits.is_empty();
+        let command = SplitCommand::Recover { origin, splits, has_guards };
+        Ok(is_required.then(|| encode(&ShardCommand::Split(command))))
     }
 }

@@ -30,7 +30,13 @@ pub enum SplitCommand {
     Release(ShardSplit) = 3,
     /// The first entry of a forced recovery, whose survivor can lack any step of a split. It freezes
     /// those of `splits` that the shard does not have, and imports `origin` unless it has one.
-    Recover { origin: Option<ImportPage>, splits: Vec<ShardSplit> } = 4,
+    Recover {
+        origin: Option<ImportPage>,
+        splits: Vec<ShardSplit>,
+        /// The cluster supports [`crate::Feature::TransactionGuards`].
+        #[tag(370)]
+        has_guards: bool,
+    } = 4,
     /// That entry for a pending child. Until its import, it refuses the requests of nodes that still
     /// have the map from before the split was reopened. It freezes `splits`, which are its own.
     AwaitImport { splits: Vec<ShardSplit> } = 5,
@@ -206,9 +212,12 @@ impl Shard {
                 self.changes.set(&Key::SplitState, &self.split_state);
             }
             SplitCommand::Release(split) => return self.release_split(split),
-            SplitCommand::Recover { origin, splits } => {
+            SplitCommand::Recover { origin, splits, has_guards } => {
                 let output = origin.map(|entries| self.import_page(0, entries, true));
                 splits.into_iter().for_each(|split| self.add_frozen_split(split));
+                if has_guards {
+                    self.mark_epochs_without_term();
+                }
                 return output.unwrap_or(ShardOutput::None);
             }
         }

@@ -155,7 +155,7 @@ pub struct CoordinatorState {
     /// The versions of the shards' leaders at the initialization, if the producer can be kafkajs.
     #[tag(193)]
     pub leader_versions: Vec<u32>,
-    /// Set at a split. See [`Self::epoch_precedes_recovery`].
+    /// Set at a split, or at a forced recovery if `epoch_term` is 0. See [`Self::epoch_precedes_recovery`].
     #[tag(360)]
     has_recovered_epoch: bool,
 }
@@ -256,7 +256,19 @@ impl Shard {
         let states = self.iter_coordinator_states().filter(|(_, state)| {
             state.epoch_precedes_recovery(term) || has_recovered_transaction(state)
         });
-        for key in Vec::from_iter(states.map(|(key, _)| key.clone())) {
+        self.mark_recovered_epochs(Vec::from_iter(states.map(|(key, _)| key.clone())));
+    }
+
+    /// Call it at a forced recovery, which an epoch from before protocol 7 cannot infer from the term.
+    pub(in crate::shard) fn mark_epochs_without_term(&mut self) {
+        let states = self.iter_coordinator_states().filter(|(key, state)| {
+            state.epoch_term == 0 && self.check_key_hash(key.compute_hash()).is_ok()
+        });
+        self.mark_recovered_epochs(Vec::from_iter(states.map(|(key, _)| key.clone())));
+    }
+
+    fn mark_recovered_epochs(&mut self, keys: Vec<TransactionKey>) {
+        for key in keys {
             if let Some(state) = self.transactions.coordinated.get_mut(&key) {
                 state.has_recovered_epoch = true;
             }
