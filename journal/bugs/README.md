@@ -619,6 +619,10 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A connection that ends only for kafkajs hides its retry (open)](transactions/kafkajs-half-open-connection.md)
 - [kafkajs commits without the record of a lost second addition](transactions/kafkajs-second-addition-lost.md)
 - [A replay node's join failed kafkajs's commits on forks for 5 minutes](transactions/kafkajs-commit-refused-after-replay-join.md)
+- [kafka-python 2 was taken for kafkajs](transactions/kafka-python-2-taken-for-kafkajs.md)
+- [kafkajs loses or repeats committed records after a close at its first addition (open)](transactions/kafkajs-first-addition-lost.md)
+- [An idle close of the coordinator's connection fails kafkajs's commit (open)](transactions/kafkajs-idle-coordinator-fails-commit.md)
+- [A producer from release 0.4 committed a transaction whose start a recovery had lost](transactions/upgraded-producer-commits-lost-transaction.md)
 
 ## State of the bugs of release 0.4.0
 
@@ -630,7 +634,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 204 | 158 | 34 | 9 | 3 |
+| [Later finds](#later-finds) | 209 | 160 | 34 | 12 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -639,6 +643,7 @@ The audit, also model-written, read the manual, the tests and the code.
 - It is proven unfixable only once someone other than the proof's author has checked the proof.
 - Two scripts now fail in their setup by design. The failover of `revoked_group_grant_erases_copied_offsets` needs `--keep-offsets`, and the restore of [`replay_node_keeps_abandoned_map`](restores/replay-node-keeps-abandoned-map.md) needs `--keep-credentials`.
   Both pass with that option. `test_failover_keeps_the_offset_of_a_group_whose_grant_was_revoked` and `test_replay_node_that_was_paused_during_a_restore_serves_no_abandoned_grant` replace them.
+- The [testers' checks of release 0.5](../testing/release-0.5-check.md) say what was tried, and what was not.
 - Many fixes apply only at protocol version 7. Costs are reasoned and not measured, unless the entry has figures. A [measurement](../measurements/cost-of-fixes.md) has their total.
 
 ### Set `worst`
@@ -774,9 +779,12 @@ The audit, also model-written, read the manual, the tests and the code.
 | A request for a producer ID beyond the limit waits for a later second | Open | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `burst_of_producers_waits_for_no_later_second` |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
+| `stream_misses_pass_during_first_page` | Open: no fix was attempted | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | None |  |
 | `pins_block_production_beside_free_nodes` | Open: no fix was attempted | [pins-block-production](resources/pins-block-production.md) | `replicas_that_a_fork_fills_move_to_larger_nodes` |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
+| `kafkajs_first_addition_lost` | Open: no fix was attempted | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | None |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and its proof is unchecked | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
+| `kafkajs_idle_coordinator_fails_commit` | Open: no fix was attempted | [kafkajs-idle-coordinator-fails-commit](transactions/kafkajs-idle-coordinator-fails-commit.md) | None |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
 | A restart of its coordinator fails the transaction of kafka-python with an old `api_version` | Open: a regression since 0.4 | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_unrecognized_kafka_python_commits_after_a_restart` |  |
@@ -900,6 +908,8 @@ The audit, also model-written, read the manual, the tests and the code.
 | `retried_promotion_splits_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `concurrent_promotions_split_no_transaction` | One more query of the catalog for each promotion |
 | `resumed_promotion_stays_split_after_append` | Fixed | [resumed-promotion-stays-split-after-append](promotion/resumed-promotion-stays-split-after-append.md) | `repetition_finishes_a_transaction_although_the_fork_has_later_records` | One more query of the catalog for each promotion |
 | `callback_flush_recurses` | Fixed | [callback-flush-recurses](python/callback-flush-recurses.md) | `test_callbacks_that_flush_store_their_records` | The package overrides a private method of `Future` |
+| `block_skips_due_callbacks` | Fixed: no release has it | [callback-flush-recurses](python/callback-flush-recurses.md) | `test_block_awaits_the_due_callbacks_after_one_has_flushed` | Not measured |
+| `flush_runs_callbacks_of_done_futures` | Fixed: no release has it | [callback-flush-recurses](python/callback-flush-recurses.md) | `test_future_gets_its_result_after_the_callbacks_of_earlier_ones` | Not measured |
 | `python_0_4_diff_fails` | Fixed | [package-0-4-diff-fails](python/package-0-4-diff-fails.md) | `test_counts_of_offsets_have_their_name_and_that_of_release_0_4` | Each count is sent twice |
 | `python_branch_exit_abandons_fork_handle` | Fixed | [python-drop-selects-wrong-queues](python/python-drop-selects-wrong-queues.md) | `test_end_of_a_branch_leaves_no_record_in_the_queues_of_its_owner` | None |
 | A refused `drop()` of a topic failed its queued records | Fixed | [python-drop-selects-wrong-queues](python/python-drop-selects-wrong-queues.md) | `test_refused_drop_of_a_topic_keeps_its_queued_records` | None |

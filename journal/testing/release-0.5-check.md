@@ -1,0 +1,35 @@
+# The testers' checks of release 0.5
+
+Model-written testers ran the real programs on one shared machine with 32 cores, at load averages of up to 200. They did not write the code that they tested.
+The [bug index](../bugs/README.md#later-finds) has the state of each find, and the [observations](../bugs/testing/unreproduced-observations.md#later-leads) have their leads.
+
+## On `91245406`
+
+That build has the refusal of a fetch session's switch, the bound on unsent responses (`0d3e31d9`), the confirmation of linked transactions for each writer (`f2c54ec6`),
+the changes to truncated offsets and lost transactions (`2e4c1e98`), the repaired tests (`e08a34ad`) and the removal of pacing. Testers tried all of these.
+
+| Part | What held | Finds |
+| --- | --- | --- |
+| Recorded histories on five nodes, with kills, pauses, cuts, splits, erased disks, bit flips and power loss | No check saw a lost record. Two reported wrong answers were errors of the checker | Three ways to exceed the memory limit |
+| Upgrades from 0.4 under load, with kills, a rollback and splits | 4 runs with 562,506 acknowledged records, and no violation | A producer from before the upgrade committed a part of a transaction after a forced recovery |
+| Operators' procedures, erasure and revocation | 70 procedures, 7 runs of erasure and 3 restores | `cluster init` times out on slow disks |
+| Clients and links | | Two forks with a part of a transaction, two needless refusals of forks, and one of kafka-python 2 |
+
+## On the later fixes
+
+| Fixes | Finds |
+| --- | --- |
+| Python callbacks, bounded streams and branches over several sources (`10fd232b`) | Two regressions of the callbacks, and a pass during a stream's first page |
+| Lowered group offsets (`10fd232b`) | Two regressions: an unavailable shard failed all of OffsetFetch, and a commit in a recreated topic was rewound |
+| kafkajs's additions (`10fd232b`) | A loss at the first addition, and a refusal after an idle close |
+
+## Not tested
+
+- Separate machines, Amazon S3 and MinIO, and real Kafka as a link's source.
+- Latency, isolation and quotas. The figures of the manual are those of release 0.4.
+- In the recorded histories: forced recovery, backups, upgrades, one-node clusters, and clients other than librdkafka, kafka-python and Java. At load averages above 140, all five long runs exceeded a timeout for a catch-up or a move.
+- In the operators' runs: clients other than librdkafka, and old nodes after `claim-objects`.
+- sarama after a restore. Its commits were imitated with librdkafka.
+- Without their fixes: `commit_sent_after_the_election_is_not_refused_as_late`, the two unit tests of a sole member's generations, and the two scenarios of `max_split_tails`.
+- Two changes that a repeated split needs have no test: the map without announcements, and a running child's repeated `FinishSplit`.
+- "Held by forks" in a browser, and the console's "Older" on a compacted topic.
