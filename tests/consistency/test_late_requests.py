@@ -256,6 +256,26 @@ def test_connection_that_follows_a_reuse_is_not_refused_after_a_pause(tmp_path: 
             api.append_values("what-if", ["value"])
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="docs/known-issues.md")
+def test_connection_that_follows_a_reuse_is_not_refused_after_a_pause_during_it(
+    tmp_path: Path,
+) -> None:
+    """It is not strict, since a busy host can refuse the append for another cause first."""
+    with run_cluster(tmp_path) as cluster:
+        cluster.create_topic("orders", 1)
+        api, node = cluster.open_failover_http([1]), cluster.nodes[3]
+        api.create_fork("what-if", "orders")
+        api.fetch_json("DELETE", "/v1/forks/what-if")
+        node.pause()
+        try:
+            api.create_fork("what-if", "orders", reuse_name=True)
+        finally:
+            threading.Timer(1, node.resume).start()
+        path, body = "/v1/topics/what-if/partitions/0/records", {"records": [{"value": "value"}]}
+        response = cluster.open_http(3).send_request("POST", path, body, {"Idempotency-Key": "1"})
+        assert b"the request may be outdated" not in response.body
+
+
 def test_pipelined_http_request_is_as_old_as_the_one_before_it(
     cluster: Cluster, api: HttpClient, topic: str, fork: str
 ) -> None:

@@ -95,6 +95,38 @@ def test_excluded_partition_hides_no_conflict_after_a_pass(cluster: Cluster) -> 
     assert promote_key(cluster, "unrelated", "other", 1)["status"] == "promoted"
 
 
+@pytest.mark.parametrize(
+    "is_compacted",
+    [
+        False,
+        # It is not strict, since the collection of the section can be late.
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=False, raises=AssertionError, reason="docs/known-issues.md"
+            ),
+        ),
+    ],
+)
+def test_earlier_transaction_in_an_excluded_partition_refuses_no_promotion(
+    cluster: Cluster, is_compacted: bool
+) -> None:
+    cluster.create_topic("state", 2, *CONFIGS)
+    api, producer = cluster.open_failover_http(), start_producer(cluster, "service")
+    open_transaction(producer, "price")
+    commit_transaction(cluster, producer)
+    # The search starts at the chunk that the partition was writing 1 s before the fork's creation.
+    for index in range(12):
+        api.append_records("state", [{"key": str(index), "value": create_random_value(100_000)}])
+    time.sleep(3)
+    api.create_fork("draft", "state", partitions="1")
+    write_sections(cluster, producer)
+    if is_compacted:
+        remove_first_section(cluster)
+    report = promote_key(cluster, "draft", "price", 1)
+    assert report["status"] == "promoted", report
+
+
 def test_fork_point_in_a_compacted_section_hides_no_conflict_after_a_pass(cluster: Cluster) -> None:
     cluster.create_topic("state", 1, *CONFIGS)
     api, producer = cluster.open_failover_http(), start_producer(cluster, "service")

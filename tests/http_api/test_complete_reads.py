@@ -1,9 +1,11 @@
 """A read has every record that it should, or says that it does not."""
 
+import contextlib
 import http.client
 import json
 import subprocess
 import threading
+import uuid
 from pathlib import Path
 from typing import Any
 
@@ -250,3 +252,29 @@ def test_administrator_queries_only_an_accepted_fork(tmp_path: Path) -> None:
         assert result.returncode and "fork accept" in result.stdout + result.stderr
         cluster.run_command("fork", "accept", "refunds", "--owner=planner")
         assert cluster.run_command("query", "SELECT value FROM refunds")["rows"] == []
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+def test_search_and_query_of_all_partitions_need_no_controller(tmp_path: Path) -> None:
+    settings = ["initial_shard_count=7", "balancing_enabled=false"]
+    with run_cluster(tmp_path, settings, node_count=7) as cluster:
+        cluster.wait_until_healthy()
+        victim_ids = cluster.get_status()["controller_replicas"]
+
+        def create_topic_on_other_nodes() -> tuple[str, int] | None:
+            name = f"orders_{uuid.uuid4().hex}"
+            cluster.create_topic(name, 1)
+            [item] = wait_until(lambda: raw.list_known_partitions(name), "the topic's metadata")
+            is_spared = set(item.replica_nodes).isdisjoint(victim_ids)
+            return (name, item.replica_nodes[0]) if is_spared else None
+
+        with contextlib.closing(RawClient(cluster)) as raw:
+            topic, node_id = wait_until(create_topic_on_other_nodes, "a topic on other nodes")
+        failover_api = cluster.open_failover_http([node_id])
+        failover_api.append_records(topic, [{"key": "k", "value": "shipped"}])
+        cluster.kill_nodes(victim_ids)
+        failover_api.search_records(topic, key="k", partitions=0)
+        api = cluster.open_http(node_id)
+        search = api.send_request("GET", f"/v1/topics/{topic}/search", key="k")
+        query = send_query(api, f"SELECT count(*) FROM {topic}")
+        assert (search.status, query.status) == (200, 200), (search.body, query.body)

@@ -1,12 +1,15 @@
 """A drill and its original do not take each other for their successors."""
 
 import contextlib
+import http.client
 import shutil
+import threading
 import time
 from pathlib import Path
 
 from support.backups import run_checked_tool
 from support.cluster import Cluster
+from support.http import get_records_path
 from support.waiting import wait_until
 
 
@@ -84,3 +87,37 @@ def test_move_to_the_prefix_of_a_drill_stops_no_node(tmp_path: Path) -> None:
             return "another copy of it has claimed the prefix" in result.stdout
 
         wait_until(is_copy_refused, "node 1 to refuse the copy", interval_s=0.2)
+
+
+def test_node_that_was_paused_during_a_claim_acknowledges_no_append(tmp_path: Path) -> None:
+    store, backup = tmp_path / "store", tmp_path / "backup"
+    for name in ("store", "original", "restored"):
+        (tmp_path / name).mkdir()
+    settings = {"initial_shard_count": 1, "object_store_url": f"file://{store}"}
+    with (
+        contextlib.closing(Cluster(tmp_path / "original", settings)) as original,
+        contextlib.closing(Cluster(tmp_path / "restored", settings)) as restored,
+    ):
+        node = original.create_node(1)
+        original.initialize()
+        original.create_topic("orders", 1)
+        wait_until(lambda: any(store.rglob("owner")), "the original's claim")
+        original.stop_nodes([1])
+        run_checked_tool("backup", "create", "--data-dir", node.data_dir, "--to", backup)
+        original.restart_nodes([1])
+        original.open_failover_http().append_values("orders", ["before"])
+        node.pause()
+
+        restored.create_node(1)
+        restore_nodes(restored, backup, "restored.plan")
+        restored.restart_nodes([1])
+        restored.run_command("cluster", "claim-objects")
+
+        # The request waits in the node's socket. The node can exit instead of answering.
+        threading.Timer(0.5, node.resume).start()
+        body, headers = {"records": [{"value": "old"}]}, {"Idempotency-Key": "old"}
+        path = get_records_path("orders")
+        with contextlib.suppress(ConnectionError, http.client.HTTPException):
+            response = original.open_http(1).send_request("POST", path, body, headers)
+            assert response.status != 200, response.body
+        wait_until(lambda: not node.is_running(), "the old node's exit")

@@ -109,6 +109,8 @@ class Cluster:
         """Starts the created nodes for the first time, and waits until they are ready."""
         self.start_nodes(self.storage_nodes)
         if len(self.storage_nodes) > 1:
+            # The first connection of `cluster init` has 5 s, whatever its `--timeout`.
+            self.wait_until_started(self.storage_nodes)
             self.run_command("cluster", "init", node_ids=self.storage_nodes)
         self.start_nodes(self.replay_nodes)
         self.wait_until_ready(self.get_all_nodes())
@@ -212,6 +214,14 @@ class Cluster:
         node_ids = list(node_ids)
         self.start_nodes(node_ids)
         self.wait_until_ready(node_ids)
+
+    def wait_until_started(self, node_ids: Iterable[int]) -> None:
+        """Waits until each node answers requests or has exited."""
+        nodes = self.select_nodes(node_ids)
+        wait_until(
+            lambda: all(not node.is_running() or node.has_started() for node in nodes),
+            "nodes to start",
+        )
 
     def wait_until_ready(self, node_ids: Iterable[int], timeout_s: float = TIMEOUT_S) -> None:
         nodes = self.select_nodes(node_ids)

@@ -85,8 +85,18 @@ class Node:
             return False
         return True
 
-    def is_ready(self) -> bool:
+    def request_readiness(self) -> tuple[int, bytes] | None:
+        """Returns the status and the body of `/readyz`, or None without a response."""
         client = HttpClient(self.http_address, ca_file=self.ca_file, timeout_s=5)
         with contextlib.suppress(OSError), client.open_response("GET", "/readyz") as response:
-            return response.status == 200
-        return False
+            return response.status, response.read()
+        return None
+
+    def has_started(self) -> bool:
+        """Whether the node has opened its disk and answers requests. It need not be ready."""
+        readiness = self.request_readiness()
+        return readiness is not None and readiness[1] != b"the node is recovering\n"
+
+    def is_ready(self) -> bool:
+        readiness = self.request_readiness()
+        return readiness is not None and readiness[0] == 200
