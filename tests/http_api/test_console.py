@@ -710,3 +710,29 @@ def test_promotion_counts_no_aborted_record(
         # The dialog has the same notice until its `close` event removes it.
         expect(page.locator("main > div > .notice.good")).to_contain_text(message)
         api.append_values(fork, ["plain"])
+
+
+def test_older_shows_the_previous_records_of_a_compacted_topic(
+    page: Page, cluster: Cluster, api: HttpClient, name: str
+) -> None:
+    cluster.create_topic(name, 1, "cleanup.policy=compact", "max.compaction.lag.ms=100")
+    for index in range(80):
+        api.append_records(name, [{"key": str(index), "value": f"value-{index}"}] * 100)
+    wait_until(lambda: len(api.read_values(name)) == 80, "compaction", interval_s=0.3)
+    rows = page.locator(".record")
+    page.goto(f"/#/records?name={name}")
+    expect(rows).to_contain_text([f"value-{index}" for index in range(30, 80)])
+    page.get_by_role("link", name="Older").click()
+    expect(rows).to_have_count(30)
+    expect(rows.last).to_contain_text("value-29")
+
+
+def test_held_by_forks_counts_unsealed_tails(page: Page, tmp_path: Path) -> None:
+    with run_cluster(tmp_path, ["segment_size_kb=65536"], node_count=1) as cluster:
+        api = cluster.open_http(1)
+        cluster.create_topic("orders", 1)
+        api.create_fork("draft", "orders")
+        api.append_values("draft", [os.urandom(10_000).hex() for _ in range(10)])
+        page.goto(f"http://{api.address}/")
+        size = page.locator(".tile", has_text="Held by forks").locator("b")
+        expect(size).to_have_text(re.compile(r"^20\d(\.\d+)? [kK]B$"))

@@ -242,6 +242,18 @@ def test_offset_without_an_epoch_is_lowered_only_if_it_precedes_the_restore(tmp_
         assert fetch_group_offset(cluster).offset == 4
 
 
+@KNOWN_ISSUE
+def test_branch_copies_the_lowered_offset_after_a_restore(tmp_path: Path) -> None:
+    with run_backed_up_cluster(tmp_path, group_offset=4) as cluster:
+        restore_backup(cluster, tmp_path)
+        append_values(cluster, "orders", "new", 3)
+        options = ["--topics=orders", "--copy-groups=orders"]
+        config = cluster.run_command("branch", "create", "copy", *options)["kafka_config"]
+        with contextlib.closing(Consumer(config | {"group.id": "orders"})) as consumer:
+            [position] = consumer.committed([TopicPartition("orders", 0)], timeout=60)
+        assert position.offset == 2
+
+
 def test_lowered_offset_is_not_below_the_start_of_its_partition(tmp_path: Path) -> None:
     """An offset that is out of range would make a consumer with `latest` skip records."""
     with run_backed_up_cluster(tmp_path, group_offset=4) as cluster:

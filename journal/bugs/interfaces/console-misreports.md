@@ -16,6 +16,7 @@
 | A promotion of aborted records promised to append them | It counted offsets | It names only the committed records. |
 | A refused promotion advised dropping forks | All refusals share one hint | The hint refers to the message, which names the config. |
 
-**Tests.** The last seven tests of `tests/http_api/test_console.py`, and `test_tails_count_before_they_are_sealed`.
+**Tests.** The last nine tests of `tests/http_api/test_console.py`, and `test_tails_count_before_they_are_sealed`.
+With release 0.4, `test_older_shows_the_previous_records_of_a_compacted_topic` gets a first page of one record, and `test_held_by_forks_counts_unsealed_tails` gets "0 B".
 
 **Cost.** Each measurement of the disk visits the logs that were written since the last checkpoint. Not measured.

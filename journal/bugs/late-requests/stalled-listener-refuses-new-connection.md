@@ -12,5 +12,6 @@
 after a stall, and 250 ms without one. An exact bound would need the broadcast to wait until every listener has emptied its backlog; that was not built.
 
 **Tests.** `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause`. `test_new_connections_that_reuse_a_name_are_refused_only_after_a_stall` now excuses only a stall of 1 s.
+`test_connection_that_follows_a_reuse_is_not_refused_after_a_pause_during_it` is an expected failure.
 
 **Cost.** One system call for each connection after a stall. Not measured.

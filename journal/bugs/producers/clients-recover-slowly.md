@@ -15,3 +15,7 @@
 
 - In kafka-python 3.0.13, `Sender._maybe_send_pending_request` queues its request again only if `target_node` is `None`. When `await_ready` raises, the handler leaves `target_node` set, and the request is dropped.
 - In aiokafka 0.15.0, `Sender._find_coordinator` retries three errors. `KafkaConnectionError` is not among them, and ends the sender's task.
+
+**Expected failures.** `tests/kafka_api/test_silent_machines.py` has kafka-python's producer and consumer at a paused leader, and librdkafka after a power loss, which a proxy imitates by not passing on the end of a connection.
+With a request timeout of 3 s, both producers pass. The consumer then needs about 13 s, since it first connects to the paused node again.
+In `test_retry_of_an_internal_record_is_stored_once`, a real Connect worker loses one response, and `connect-configs` has its session key twice.

@@ -19,3 +19,5 @@ An enforcement now asks each node twice. A node that is erased after its second 
 **Test.** `test_replica_that_was_rebuilt_without_the_controller_counts_for_appends`, with and without a restart of the rebuilt node.
 
 **Cost.** Protocol version 7. One more round trip in each enforcement, and a directory listing for each stored map. Not measured.
+
+**Check.** A model-written tester found the test [looser in time](../testing/init-precedes-nodes.md#verdict-on-a-replaced-script) than the script.

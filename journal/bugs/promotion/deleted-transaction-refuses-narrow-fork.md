@@ -31,6 +31,7 @@ For a continuous fork, it counts as an ordinary conflict.
 A transaction whose records below a past fork point were all deleted before the fork's creation is still not found. The promotion overwrites none of its records.
 
 **Tests.** `test_deleted_transaction_refuses_a_narrow_fork_only_if_it_was_open`, those about transactions in `tests/forks/test_removed_records.py`, and `tests/forks/test_unknown_transactions.py`.
+In `test_earlier_transaction_in_an_excluded_partition_refuses_no_promotion`, the case with a pass is an expected failure.
 
 **Cost.** 32 bytes in a descriptor, and 32 for each such transaction. A fork at a past point with a history limit reads up to one more section. After a pass over its fork point, the check
 of a fork without the list reads the whole base of a partition that has had transactions, and refuses for good if that partition has ever purged a tombstone or been trimmed. Not measured.

@@ -11,7 +11,7 @@
 **Failed attempt.** A lease on the map seemed enough for all of them. `side_without_the_controller_serves_production_but_denies_no_added_partition` refuted it: a side without the controller
 keeps its lease, while the other side adds a partition and appends to it. A search of all partitions cannot tell that from an unchanged topic, so it still needs the controller.
 
-**Test.** `test_search_and_query_need_no_controller`.
+**Test.** `test_search_and_query_need_no_controller`. `test_search_and_query_of_all_partitions_need_no_controller` is an expected failure.
 
 **Cost.** None is known. Speed was not measured.
 

@@ -8,6 +8,7 @@
 
 Progress shows only in a response that takes over 2 s. A call that waits behind many shorter ones can still time out, and its repetition then finds a shorter queue.
 
-**Test.** `a_chunk_may_outlast_the_call_timeout`.
+**Test.** `a_chunk_may_outlast_the_call_timeout`. The remainder has no expected failure. The read is repeated, so a client sees only a delay, which it cannot tell from that of the slow link.
+A deterministic test belongs beside that one, and was not written.
 
 **Cost.** None.

@@ -20,4 +20,4 @@ A shard has a second encoder for that, which lists every field, so a new one doe
 **Tests.** `only_node_writes_its_corrupt_checkpoints_again`. The core's test replicas also compare the second encoder with their accumulated changes.
 
 **Cost.** The encoding holds the replication thread, by calculation for about a microsecond for each key. The catalog keeps a set of its keys. Neither was measured.
-A node that stops before a compaction or the scrub has found the damage still has no other copy.
+A node that stops before a compaction or the scrub has found the damage still has no other copy. It starts, and never becomes ready: `test_only_node_starts_with_a_corrupt_checkpoint` is an expected failure.

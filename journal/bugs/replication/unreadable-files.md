@@ -9,6 +9,6 @@
 **Fix.** On a node with peers, a range of a checkpoint that fails three reads is damage, so the replica installs a peer's. A single node keeps the error and retries.
 A step of a segment read fails after 10 s, which releases the permit and has the segment verified and repaired. An unreadable WAL file or blob still ends a start.
 
-**Tests.** The two scenarios of `unreadable_files.rs`.
+**Tests.** The two scenarios of `unreadable_files.rs`. `test_node_with_peers_starts_with_an_unreadable_wal_file` is an expected failure. Its error is EISDIR instead of EIO, and a blob has no case.
 
 **Cost.** One timer for each read of a segment. Not measured.

@@ -20,7 +20,8 @@ An offset without an epoch, as of kafkajs, can be lost too. So from a topic's fi
 
 - sarama that keeps its partitions across the event still has the old epoch, and its commit equals that of a lost position. The next owner repeats the records since the truncation's end, once. That is the lesser fault,
   but it now affects each client, not only Java. It also affects a partition that the recovery has spared, from its shard's next election.
-- A fork [counts no truncations](consumer-keeps-offset-across-restore.md), and a link's copied offset has no epoch. The lag and a new branch read the stored offset. The fork is an expected failure of `test_group_advances_from_the_end_of_a_restore`. The others follow from the code, and have no test.
+- A fork [counts no truncations](consumer-keeps-offset-across-restore.md), and a link's copied offset has no epoch. The lag and a new branch read the stored offset. The fork is an expected failure of `test_group_advances_from_the_end_of_a_restore`. A branch has `test_branch_copies_the_lowered_offset_after_a_restore`.
+  The lag and the link follow from the code, and have no test. A link copies an offset only after its records, so that case needs a recovery that loses the partition's end and spares the group's shard.
 - A commit without an epoch that follows the event is a [limit](../../../docs/reference/limits.md#a-consumer-without-leader-epochs-skips-records-after-a-restore).
 
 **Tests.** `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing`, `test_offset_without_an_epoch_is_lowered_only_if_it_precedes_the_restore`, `test_lowered_offset_is_not_below_the_start_of_its_partition` and

@@ -11,7 +11,7 @@ A new credential named them too.
 that have registered since. The nodes stay members, so agents do not move to the storage nodes meanwhile. Until one registers, an agent's
 Metadata has no broker, and a new credential names the storage nodes.
 
-**Test.** `restored_cluster_names_no_replay_node_of_its_original`.
+**Test.** `test_restored_cluster_names_no_replay_node_of_its_original`.
 
 **Cost.** It changes what `RecordRestore` applies, so a restore now sets protocol version 7 and writes a state file of version 5.
 Release 0.4 refuses a directory that this release has restored.

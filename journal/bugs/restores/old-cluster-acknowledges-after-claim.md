@@ -33,6 +33,7 @@ since production does not depend on the store.
 
 **Test.** `each_restore_of_one_backup_needs_its_own_claim_which_excludes_the_previous_owner`, which expected the old owner to serve before,
 and `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`.
+On real processes, `test_node_that_was_paused_during_a_claim_acknowledges_no_append` fails with release 0.4, whose resumed node answers 200.
 
 **Cost.** A tagged field at protocol version 7. `claim-objects` in a drill now stops the original; the manual says how to undo that. The command takes 10 s, and
 an idle node sends three times as many requests to the store.

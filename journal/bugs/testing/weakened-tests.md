@@ -24,7 +24,7 @@ It found lost records in 3 of 3 runs on three nodes, and in 2 of 3 on one. Only 
 | --- | --- |
 | CI runs the default workload only [apart from the others](missing-combinations.md) | Work around librdkafka's stalls in the clients |
 | The test of name reuse on new connections accepts 3 refusals after 250 ms (`cebefc80`, `adb51fef`) | Date the backlog without a timer |
-| No test on real processes shows old nodes that acknowledge records after a restore (`c9a8deef`) | Add a script |
+| No test on real processes shows old nodes that cannot read the store and acknowledge records after a restore (`c9a8deef`). The simulator does | Add a script |
 | The tests of promotion jobs and of DeleteRecords on older connections went with their mechanisms (`a78d5822`, `ee510d40`) | Restore them with the fixes |
 | A `race` script passes whether or not its bug shows | Make the triggers deterministic |
 | 2,214 of 5,000 seeds are recorded, without the slowest. Random seeds move no `ctime` | Run them to the end |
