@@ -22,6 +22,7 @@ impl<M: StateMachine> Replica<M> {
         leadership.commit_samples.push_back((now, raft.raft_log.committed));
         while leadership.commit_samples.pop_front_if(|(time, _)| *time + timeout < now).is_some() {}
         let required_index = leadership.commit_samples[0].1;
+        let evicted_index = raft.store().get_start().index;
         for node_id in self.membership.get_latest().iter_members() {
             let Some(follower) = leadership.followers.get(&node_id) else { continue };
             let matched_index =
@@ -40,9 +41,10 @@ impl<M: StateMachine> Replica<M> {
                     .is_some_and(|window| window.has_delivered_within(max_silence, now));
             let follower = leadership.followers.entry(node_id).or_default();
             follower.is_responsive = follower.is_healthy && is_reachable;
+            // Queued appends would keep evicted entries in memory, outside of any budget.
             follower.caught_up_time = (matched_index >= required_index)
                 .then_some(now)
-                .or(follower.caught_up_time)
+                .or(follower.caught_up_time.filter(|_| matched_index >= evicted_index))
                 .filter(|&time| now < time + timeout * MAX_LAG_TIMEOUTS)
                 .filter(|_| follower.is_responsive);
             if is_in_sync != follower.in_sync_since.is_some() {
@@ -70,6 +72,9 @@ impl<M: StateMachine> Replica<M> {
             // response, and send nothing until they fit the smaller window.
             if progress.ins.count() > MAX_CATCH_UP_WINDOW {
                 progress.become_probe();
+                if let Some((window, _)) = context.outbox.get_window_mut(node_id) {
+                    window.discard_appends(self.group_id);
+                }
             }
             let rank = if self.membership.get_preferred_leader() == Some(node_id) {
                 Rank::PreferredLeader

@@ -33,7 +33,7 @@ pub(super) struct Follower {
     /// Since when it has been healthy, responsive and caught up.
     pub in_sync_since: Option<Instant>,
     /// When it last had what was committed an election timeout before, unless it has since been
-    /// silent or unhealthy.
+    /// silent or unhealthy, or the log has evicted an entry that it lacks.
     pub caught_up_time: Option<Instant>,
     /// It is healthy, and has lately answered or received data.
     pub is_responsive: bool,

@@ -282,3 +282,44 @@ fn outdated_recovery_does_not_force_a_group_again() {
         assert_eq!((summary.configuration.version, summary.term), (1000, 1000));
     });
 }
+
+#[test]
+fn appends_for_a_slow_follower_are_discarded_when_the_log_evicts_their_entries() {
+    run_test(1, async |simulation| {
+        let mut fixture = Fixture::new(&simulation, &[1, 2, 3], &[]).await;
+        // The link gets a send window, which no echo opens.
+        fixture.context.outbox.mark_verified(3, u32::MAX);
+        fixture.win_election().await;
+        fixture.run_with_followers(&[2, 3]).await;
+        fixture.replica.propose(vec![0; 100_000].into(), oneshot::channel().0);
+        fixture.propose_commands(20);
+        let last_position = fixture.replica.get_last_position();
+        let run_with_slow_follower = async |fixture: &mut Fixture| {
+            for _ in 0..2 * TICKS_PER_ELECTION_TIMEOUT {
+                fixture.tick().await;
+                fixture.complete_sync();
+                fixture.deliver_message(2, create_message(MsgAppendResponse, last_position.index));
+                for peer in [2, 3] {
+                    for heartbeat in fixture.take_messages(peer, MsgHeartbeat).await {
+                        fixture.answer_heartbeat(peer, heartbeat);
+                    }
+                }
+            }
+        };
+        run_with_slow_follower(&mut fixture).await;
+        assert!(fixture.context.outbox.has_queued_appends(3, 0));
+
+        fixture.replica.raft.mut_store().remove_through(last_position);
+        run_with_slow_follower(&mut fixture).await;
+        assert!(!fixture.context.outbox.has_queued_appends(3, 0));
+        let mut snapshot_count = 0;
+        for _ in 0..TICKS_PER_ELECTION_TIMEOUT {
+            fixture.tick().await;
+            for heartbeat in fixture.take_messages(3, MsgHeartbeat).await {
+                fixture.answer_heartbeat(3, heartbeat);
+                snapshot_count += fixture.take_messages(3, MsgSnapshot).await.len();
+            }
+        }
+        assert!(snapshot_count > 0, "node 3 was not told to install a snapshot");
+    });
+}
