@@ -126,6 +126,13 @@ def test_slow_readers_get_their_responses_within_the_memory_bound(
     assert run_script(Path(__file__).with_name("slow_readers.py"), arguments, tmp_path) is None
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="the script needs root")
+@pytest.mark.timeout(RUN_TIMEOUT_S + 60)
+def test_response_with_a_batch_from_a_segment_counts_as_unsent(tmp_path: Path) -> None:
+    script = Path(__file__).with_name("slow_readers_with_old_batch.py")
+    assert run_script(script, [], tmp_path) is None
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason=KNOWN_ISSUE)
 def test_request_that_stalls_in_its_second_half_delays_no_append(tmp_path: Path) -> None:
     request_size = 12_000_000

@@ -12,8 +12,13 @@ and at least 128 KiB or one batch. The capacity is 35% of the limit, or 10% whil
 **Tests.** `test_unread_responses_of_recent_records_have_a_bound` (199 MiB), and `test_slow_readers_get_their_responses_within_the_memory_bound` (196 and 212 MiB). With the first attempt below, the latter had
 27 incomplete responses of 40 with default send buffers, and a peak of 526 MiB with small ones.
 
-**Cost.** While slow or stalled consumers hold that capacity, all production consumers of the node get responses of 128 KiB or one batch, and so need more round trips. That was not measured.
+**Cost.** While slow or stalled consumers hold that capacity, all production consumers of the node get responses of 128 KiB or one batch, and so need more round trips.
+A model-written tester measured it with a limit of 256 MiB, send buffers of 128 KiB and 10 ms added to each request, in one run each on a loaded host. About 20 stalled consumers brought every response down to 0.2 MB
+for as long as they stayed connected, although they all shared the same 12 MB of batches. A healthy librdkafka consumer then read 20 MB/s (release 0.4: 129), and kafka-python 15 MB/s (144).
+With default send buffers the responses stayed at 3.6 MB, and the rates were 122 and 80 MB/s.
 Responses that share their batches each count in full. Each further slow consumer can still hold one such small response, as a part of its connection's memory.
+
+The same tester found two ways around the count: [a batch from a segment](partly-reserved-response-not-counted.md), which is fixed, and [batches of wide requests](unsent-batches-keep-entries.md), which is open.
 
 ## Failed attempts
 

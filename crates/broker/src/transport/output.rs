@@ -105,6 +105,10 @@ impl Output {
         if let Some(permit) = permit.as_mut().filter(|_| class == TrafficClass::Production) {
             permit.shrink_to(self.buffer.len());
         }
+        // A reservation covers only the batches from segments, and not those from the write cache.
+        let _unsent_guard = (class == TrafficClass::Production && self.buffer.len() > SLICE_SIZE)
+            .then(|| self.buffer.len().saturating_sub(reserved_bytes))
+            .map(|byte_count| client.access.admission.memory.track_unsent_bytes(byte_count));
         let is_paced = class == TrafficClass::Fork && self.is_long();
         let memory_use = permit.as_ref().map(|permit| permit.memory_use);
         if let Some(memory_use) = memory_use.or(is_paced.then_some(MemoryUse::ForkResponse)) {
@@ -115,7 +119,7 @@ impl Output {
         drop(permit);
         // A fork response of this size has been paced.
         if self.buffer.len() > SLICE_SIZE {
-            Box::pin(self.write_unreserved_response(client, writer)).await?;
+            Box::pin(self.write_unreserved_response(writer)).await?;
         }
         self.buffer.write_to(writer).await
     }
@@ -124,10 +128,8 @@ impl Output {
     /// instead, while unsent ones have filled their capacity.
     async fn write_unreserved_response(
         &mut self,
-        client: &Client,
         writer: &mut (impl AsyncWrite + Unpin),
     ) -> io::Result<()> {
-        let _guard = client.access.admission.memory.track_unsent_bytes(self.buffer.len());
         while self.buffer.len() > UNPACED_SLICE_SIZE {
             self.buffer.write_until(writer, self.buffer.len() - UNPACED_SLICE_SIZE).await?;
             tokio::task::yield_now().await;
