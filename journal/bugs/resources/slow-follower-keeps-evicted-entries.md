@@ -12,6 +12,7 @@ So a queue shares its entries with the write cache, apart from the catch-up wind
 
 **Rejected,** by reasoning: a limit on the queue's bytes. In an overload, most queued entries are uncommitted and cost no further memory. They would fill the limit, and take the full window from voters that a failover needs.
 
-**Test.** `appends_for_a_slow_follower_are_discarded_when_the_log_evicts_their_entries`. The tester's script measured 327 and 334 MiB without the fix, and 208 and 237 MiB with it.
+**Test.** `appends_for_a_slow_follower_are_discarded_when_the_log_evicts_their_entries`. The tester's script measured 327 and 334 MiB without the fix, and at most 237 MiB in two runs with it.
+With a limit on pending records for each partition, so that the slow node's partitions did not stop the producer, it measured 373 and 231 MiB. Both builds acknowledged 67 to 79 MB/s during the fault.
 
 **Cost.** Such a voter needs a snapshot, where it could have received the queued appends if its link had recovered within those 16 election timeouts.

@@ -104,7 +104,7 @@ impl Memory {
         }
     }
 
-    /// Counts a production response without a reservation, until the result is dropped. Such a response
+    /// Counts the unreserved bytes of a production response, until the result is dropped. A response
     /// keeps its batches after the write cache has evicted them.
     pub fn track_unsent_bytes(&self, byte_count: usize) -> impl Drop {
         self.unsent_bytes.fetch_add(byte_count, Relaxed);
