@@ -595,6 +595,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [The manual of 0.4.0 contradicted itself, its help texts or its defaults in 43 places](testing/manual-contradictions.md)
 - [The checkers' histories lacked the combinations behind known bugs](testing/missing-combinations.md)
 - [The checker demanded that a dead node's failed requests keep a fork alive](testing/checker-ignores-silence-bound.md)
+- [The harness ran `cluster init` before its nodes answered](testing/init-precedes-nodes.md)
+- [The tests of the links' fixes had not been seen to fail](testing/link-tests-on-release-0.4.md)
 
 ## Transactions
 
@@ -634,7 +636,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 209 | 160 | 34 | 12 | 3 |
+| [Later finds](#later-finds) | 211 | 160 | 36 | 12 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -782,9 +784,9 @@ The audit, also model-written, read the manual, the tests and the code.
 | `stream_misses_pass_during_first_page` | Open: no fix was attempted | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | None |  |
 | `pins_block_production_beside_free_nodes` | Open: no fix was attempted | [pins-block-production](resources/pins-block-production.md) | `replicas_that_a_fork_fills_move_to_larger_nodes` |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
-| `kafkajs_first_addition_lost` | Open: no fix was attempted | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | None |  |
+| `kafkajs_first_addition_lost` | Open: no fix was attempted | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | [Expected failure](../../tests/known_bugs/kafkajs_first_addition_lost.py) |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and its proof is unchecked | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
-| `kafkajs_idle_coordinator_fails_commit` | Open: no fix was attempted | [kafkajs-idle-coordinator-fails-commit](transactions/kafkajs-idle-coordinator-fails-commit.md) | None |  |
+| `kafkajs_idle_coordinator_fails_commit` | Open: no fix was attempted | [kafkajs-idle-coordinator-fails-commit](transactions/kafkajs-idle-coordinator-fails-commit.md) | [Expected failure](../../tests/known_bugs/kafkajs_idle_coordinator_fails_commit.py) |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
 | A restart of its coordinator fails the transaction of kafka-python with an old `api_version` | Open: a regression since 0.4 | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_unrecognized_kafka_python_commits_after_a_restart` |  |
@@ -811,6 +813,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | After a restore, Java repeats records of a group that sarama has committed | Partly fixed: a regression since 0.4; not if sarama keeps its partitions across the restore. sarama itself was not run | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record` | The remainder affects each client, not only Java |
 | `commit_relabels_truncated_offset` | Partly fixed: not for the offsets of forks, those that a link or a branch copies, or the lag | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing`, `test_group_advances_from_the_end_of_a_restore` | After a restore or a recovery, OffsetFetch reads each shard of a partition without a later commit |
 | A consumer with its own assignment skips records after a restore | Partly fixed: proven unfixable for clients without leader epochs; open for forks, a second restore of one backup, and a topic that was recreated since the backup | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery`, `test_assigned_consumer_skips_no_record_of_a_topic_that_the_backup_lacks` | After a restore or a recovery, one small entry for each election |
+| `kafka_python_2_taken_for_kafkajs` | Partly fixed: a regression since 0.4; only with the default `client_id` | [kafka-python-2-taken-for-kafkajs](transactions/kafka-python-2-taken-for-kafkajs.md) | `test_client_id_identifies_kafka_python_without_api_versions` | None |
 | A replay node's join fails kafkajs's commits on forks for 5 minutes | Partly fixed: not while another replay node does not serve, or for a join during the transaction, which have no test | [kafkajs-commit-refused-after-replay-join](transactions/kafkajs-commit-refused-after-replay-join.md) | `test_metadata_of_another_producer_fails_no_commit` | None |
 | `kafkajs_commits_without_moved_partition` | Partly fixed: not in some transactions with a second send | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md), [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit |
 | kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Partly fixed: not after an ignored failure of `send`, or a timeout; the only known fix ends the producer at each abort | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` | A harmless retry fails its transaction |
@@ -822,6 +825,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | An election failed a whole kafkajs transaction | Partly fixed: not if the client reads Metadata in it, or its coordinator moves; the proof for a crashed leader is unchecked | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_handover_after_the_last_send_fails_no_commit`, `test_retry_at_a_new_leader_fails_no_commit` | After a move, each commit of several partitions calls all nodes |
 | `split_batch_fails_commit_with_api_version` | Partly fixed: with its own `client_id`, not for a fork or a batch above 16 MiB | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch`, `test_other_records_do_not_replace_an_oversized_batch` | None |
 | `pinned_api_version_fails_after_abort` | Partly fixed: a regression since 0.4; only with the default `client_id` | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_kafka_python_commits_the_parts_of_an_oversized_batch`, `test_unrecognized_kafka_python_reconnects_after_an_abort` | None |
+| `upgraded_producer_commits_lost_transaction` | Partly fixed: by reasoning, not in the child of a pending split, or if the catalog has lost the upgrade too | [upgraded-producer-commits-lost-transaction](transactions/upgraded-producer-commits-lost-transaction.md) | `test_producer_from_release_0_4_cannot_commit_after_its_start_is_lost` | One entry for each recovered shard |
 | `latest_group_rereads_recreated_topic` | Proven unfixable, after a crash, a join or a leave. It is a regression since 0.4, whose fix skipped records and was undone | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_of_a_group_without_commits_ends_when_its_member_crashes` |  |
 | `late_first_commit_skips_after_cutover` | Proven unfixable | [late-first-commit-skips-after-cutover](links/late-first-commit-skips-after-cutover.md) | `test_consumer_whose_first_commit_follows_the_cutover_skips_no_record` |  |
 | `consumer_without_record_skips` | Proven unfixable | [consumer-without-record-skips](restores/consumer-without-record-skips.md) | `test_consumer_that_has_no_record_of_a_partition_skips_none_after_a_restore` |  |

@@ -17,3 +17,5 @@ The topic with one partition had repeated records too.
 The send's other request waits one backoff for its coordinator, and races the retry. If it wins, the retry omits a record. Otherwise both are sent.
 
 **Fix to try.** None was attempted. The coordinator could record the close of a connection that carried the producer's InitProducerId or last EndTxn, except its own idle closes, and count Metadata requests from then on.
+
+**Test.** The script is an expected failure in `tests/known_bugs`.

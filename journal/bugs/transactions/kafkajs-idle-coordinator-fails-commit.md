@@ -7,3 +7,5 @@
 **Cause.** The node closes the idle connection to the coordinator, and the next send reads expired Metadata. Those are the signs of a lost addition and its retry.
 
 **Fix to try.** None was attempted. A node could keep a connection whose additions belong to an open transaction.
+
+**Test.** The script is an expected failure in `tests/known_bugs`.
