@@ -481,6 +481,9 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Idle wide fetches slowed down other wide consumers](resources/wide-pollers-slow-consumers.md)
 - [Wide offset requests took a node past its memory limit](resources/offset-requests-memory.md)
 - [Unread responses of recent records had no bound](resources/unread-responses-memory.md)
+- [A response with one partition from a segment was not counted as unsent](resources/partly-reserved-response-not-counted.md)
+- [One follower's slow link took the leaders above their memory limit](resources/slow-follower-keeps-evicted-entries.md)
+- [An unsent response keeps whole log entries in memory](resources/unsent-batches-keep-entries.md)
 
 ## Restores
 
@@ -636,11 +639,11 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 211 | 160 | 36 | 12 | 3 |
+| [Later finds](#later-finds) | 216 | 162 | 38 | 13 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
-- A row with several scripts counts once for each. The test of an open bug, and that of a remainder, is an expected failure.
+- A row with several scripts counts once for each. The test of an open bug, and that of a remainder, is an expected failure. A remainder that was found by reading or reasoning has none.
 - A bug is partly fixed if its symptom remains in a case that its entry names.
 - It is proven unfixable only once someone other than the proof's author has checked the proof.
 - Two scripts now fail in their setup by design. The failover of `revoked_group_grant_erases_copied_offsets` needs `--keep-offsets`, and the restore of [`replay_node_keeps_abandoned_map`](restores/replay-node-keeps-abandoned-map.md) needs `--keep-credentials`.
@@ -653,7 +656,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
 | `evicted_aiokafka_undoes_reset` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | An evicted member gets its uncommitted records again |
-| `old_cluster_acknowledges_after_claim` | Partly fixed: for all but a node that cannot read the store in time, for which it is proven unfixable | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`, `old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing` | `claim-objects` takes 10 s, and in a drill stops the original. While the store hangs, appends wait 2 s after a start or a pause |
+| `old_cluster_acknowledges_after_claim` | Partly fixed: for all but a node that cannot read the store in time, for which it is proven unfixable | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`, `old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing`, `test_node_that_was_paused_during_a_claim_acknowledges_no_append` | `claim-objects` takes 10 s, and in a drill stops the original. While the store hangs, appends wait 2 s after a start or a pause |
 | `recovery_empties_split_partitions` | Partly fixed: a repeated split stalls if a full survivor has freed only the records of forks, and by reading if the child's survivor has only some copies | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor`, `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `survivor_that_has_freed_the_moved_records_of_a_split_finishes_it_from_the_copies`, `survivor_that_has_missed_one_split_and_imported_an_unfinished_one_keeps_the_records_of_both`, `recovery_ends_although_the_survivor_has_freed_the_moved_records_of_only_a_fork` | A second copy |
 | `cut_off_nodes_serve_dropped_user` | Partly fixed: for all but services, for which it is proven unfixable | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [Expected failure](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Agents, and administrators other than `admin`, need the controller |
 | `kafkajs_commit_after_abort_loses_records` | Partly fixed: not for a delayed batch with an ignored failure or a timeout | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a lost connection can cost kafkajs its transaction |
@@ -735,7 +738,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | --- | --- | --- | --- | --- |
 | `dead_replay_node_stops_expiry` | Open: its fix was undone. A tester confirmed that two promises exclude each other, but found that the unbounded pause is a choice | [dead-replay-node-stops-expiry](forks/dead-replay-node-stops-expiry.md) | [Expected failure](../../tests/known_bugs/dead_replay_node_stops_expiry.py) |  |
 | `rack_consumer_stalls_on_silent_node` | Partly fixed: not with one partition on each leader; a tester rejected the proof for that | [redirect-strands-consumer](reads/redirect-strands-consumer.md) | `test_leader_keeps_one_of_several_partitions_that_one_follower_would_get`, `test_consumer_with_one_partition_on_each_leader_keeps_two_nodes` | One partition on each leader can cross racks |
-| `search_needs_controller` | Partly fixed: for named partitions; the rest is proven unfixable | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller` | None |
+| `search_needs_controller` | Partly fixed: for named partitions; the rest is proven unfixable | [search-needs-controller](reads/search-needs-controller.md) | `test_search_and_query_need_no_controller`, `test_search_and_query_of_all_partitions_need_no_controller` | None |
 | `saturated_link_blocks_elections` | Partly fixed: a failover still waits for a follower that has fallen behind; pacing its shard failed, and was undone | [saturated-links](replication/saturated-links.md), [follower-lags-on-saturated-links](replication/follower-lags-on-saturated-links.md) | `shards_of_a_lost_node_take_appends_although_the_other_links_are_saturated`, `follower_on_the_slower_of_two_saturated_links_stays_ready_for_a_failover`, `failover_waits_for_no_large_batch_on_a_slow_link` | About 27 probes a second to each peer. Leaders do not return to their preferred nodes across full links |
 | `wide_shard_exhausts_memory` | Partly fixed: summaries still grow until retention, at a quarter of the rate | [checkpoints-fragment-logs](resources/checkpoints-fragment-logs.md) | `any_number_of_logs_with_many_chunks_makes_no_checkpoint_due`, `a_small_chunk_takes_at_most_16_bytes`, [`wide_topic_exceeds_memory`](../../tests/known_bugs/wide_topic_exceeds_memory.py) | A lookup decodes up to 128 summaries |
 | `pins_block_production` | Partly fixed: not for rising ingest without an effective size limit, or a lost node's replicas; testers rejected both proofs | [pins-block-production](resources/pins-block-production.md) | `retention_that_fits_only_without_a_fork_is_refused`, `status_and_error_name_the_fork_that_fills_the_disk`, `lost_replica_is_rebuilt_although_a_fork_pins_its_history` | A new topic or a higher retention can be refused |
@@ -783,6 +786,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
 | `stream_misses_pass_during_first_page` | Open: no fix was attempted | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | None |  |
 | `pins_block_production_beside_free_nodes` | Open: no fix was attempted | [pins-block-production](resources/pins-block-production.md) | `replicas_that_a_fork_fills_move_to_larger_nodes` |  |
+| `small_response_keeps_whole_requests` | Open: no fix was built | [unsent-batches-keep-entries](resources/unsent-batches-keep-entries.md) | [Expected failure](../../tests/known_bugs/small_response_keeps_whole_requests.py) |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
 | `kafkajs_first_addition_lost` | Open: no fix was attempted | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | [Expected failure](../../tests/known_bugs/kafkajs_first_addition_lost.py) |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and its proof is unchecked | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
@@ -791,7 +795,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
 | A restart of its coordinator fails the transaction of kafka-python with an old `api_version` | Open: a regression since 0.4 | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_unrecognized_kafka_python_commits_after_a_restart` |  |
 | `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork`, `test_later_trim_refuses_no_fork_of_a_fork_of_release_0_4` | 16 bytes for each descriptor |
-| A stalled listener refused a connection that followed a name's reuse | Partly fixed: not after a stall of 1 s | [stalled-listener-refuses-new-connection](late-requests/stalled-listener-refuses-new-connection.md) | `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause` | One system call for each connection after a stall |
+| A stalled listener refused a connection that followed a name's reuse | Partly fixed: not after a stall of 1 s | [stalled-listener-refuses-new-connection](late-requests/stalled-listener-refuses-new-connection.md) | `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause`, `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause_during_it` | One system call for each connection after a stall |
 | `chained_links_split_transaction` | Partly fixed: by reasoning, not after the middle cluster's cut-over, or for an original beside a copy that has returned | [chained-links-split-transaction](links/chained-links-split-transaction.md) | `test_branch_over_two_links_of_the_source_has_no_part_of_a_transaction`, `test_branch_over_two_sources_has_no_part_of_a_transaction` | Such a branch is refused, also if its origins are unrelated; one more entry in each shard every 2 s |
 | `cutover_hides_records_of_old_retention` | Partly fixed: the copy still deletes, and the cut-over misses that for old timestamps under a finite `retention.ms` | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention` | Such a cut-over needs `--accept-deleted-records` |
 | `link_needs_source_controller` | Partly fixed: a regression since 0.4; not for holes of compaction, or a 0.4 source | [link-needs-source-controller](links/link-needs-source-controller.md) | `test_aborted_transaction_is_copied_without_the_controller_of_the_source` | None |
@@ -799,7 +803,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `linked_fork_lacks_keys_after_policy_change` | Partly fixed: not through a cluster of release 0.4, or for holes copied before protocol version 7 | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused`, `test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused` | A description of the topic for each fetch with holes |
 | `staged_cutover_splits_transaction` | Partly fixed: by reasoning, not in a copy of such a cluster | [staged-cutover-splits-transaction](links/staged-cutover-splits-transaction.md) | `test_branch_over_a_cut_over_link_and_a_following_one_has_whole_transactions` | Such a branch waits about 2 s, and is refused while the following link does not run |
 | `unreadable_topic_blocks_linked_forks` | Partly fixed: by reading, not for a topic that has metadata, but whose offsets cannot be listed | [unreadable-topic-blocks-forks](links/unreadable-topic-blocks-forks.md) | `test_topic_that_the_source_has_dropped_refuses_no_fork_of_another`, `test_only_forked_partitions_refuse_a_fork_of_a_continuous_fork` | One Metadata request for each sample |
-| `narrow_fork_refused_after_trim` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
+| `narrow_fork_refused_after_trim` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork`, `test_earlier_transaction_in_an_excluded_partition_refuses_no_promotion` | 32 bytes in a descriptor, and for each such transaction |
 | `pass_invents_conflict_with_history` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
 | `pass_invents_promotion_conflict` | Partly fixed: a regression since 0.4; no record is dropped, but the fork is refused | [pass-invents-conflict](promotion/pass-invents-conflict.md) | `test_pass_makes_no_certain_conflict_of_a_record_within_another_transaction`, `test_record_within_another_transaction_refuses_no_promotion_after_a_pass` | A real conflict with such a record cannot be skipped |
 | `repeated_promotion_leaves_split_transaction` | Partly fixed: a delayed request can finish a transaction of a later promotion whose hand-written limits add up to its count | [repeated-promotion-leaves-split-transaction](promotion/repeated-promotion-leaves-split-transaction.md) | `request_with_a_count_finishes_a_transaction_and_takes_no_later_record`, `delayed_request_with_a_count_finishes_no_transaction_of_a_later_one` | None |
@@ -811,8 +815,10 @@ The audit, also model-written, read the manual, the tests and the code.
 | `aiokafka_assignment_never_commits_after_reset` | Partly fixed: a regression since 0.4; not in a group that may have had members, which is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_aiokafka_with_its_own_assignment_replaces_a_reset_on_a_new_connection`, `aiokafka_with_its_own_assignment_replaces_a_reset_after_the_members_have_exited` | 8 KiB in each shard |
 | `former_member_undoes_reset_after_restart` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | A confirmed read for such a commit, and 13 bytes for a mark |
 | After a restore, Java repeats records of a group that sarama has committed | Partly fixed: a regression since 0.4; not if sarama keeps its partitions across the restore. sarama itself was not run | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record` | The remainder affects each client, not only Java |
-| `commit_relabels_truncated_offset` | Partly fixed: not for the offsets of forks, those that a link or a branch copies, or the lag | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing`, `test_group_advances_from_the_end_of_a_restore` | After a restore or a recovery, OffsetFetch reads each shard of a partition without a later commit |
+| `commit_relabels_truncated_offset` | Partly fixed: not for the offsets of forks, those that a link or a branch copies, or the lag | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing`, `test_group_advances_from_the_end_of_a_restore`, `test_branch_copies_the_lowered_offset_after_a_restore` | After a restore or a recovery, OffsetFetch reads each shard of a partition without a later commit |
 | A consumer with its own assignment skips records after a restore | Partly fixed: proven unfixable for clients without leader epochs; open for forks, a second restore of one backup, and a topic that was recreated since the backup | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery`, `test_assigned_consumer_skips_no_record_of_a_topic_that_the_backup_lacks` | After a restore or a recovery, one small entry for each election |
+| `cluster init` timed out on slow disks | Partly fixed: only in the test harness; the command still ignores `--timeout` for its first connection | [init-precedes-nodes](testing/init-precedes-nodes.md) | None | One request to each node |
+| The tests of the links' fixes had not been seen to fail | Partly fixed: 38 of 62 cases fail at their bug on release 0.4; its entry has the others | [link-tests-on-release-0.4](testing/link-tests-on-release-0.4.md) | None | None |
 | `kafka_python_2_taken_for_kafkajs` | Partly fixed: a regression since 0.4; only with the default `client_id` | [kafka-python-2-taken-for-kafkajs](transactions/kafka-python-2-taken-for-kafkajs.md) | `test_client_id_identifies_kafka_python_without_api_versions` | None |
 | A replay node's join fails kafkajs's commits on forks for 5 minutes | Partly fixed: not while another replay node does not serve, or for a join during the transaction, which have no test | [kafkajs-commit-refused-after-replay-join](transactions/kafkajs-commit-refused-after-replay-join.md) | `test_metadata_of_another_producer_fails_no_commit` | None |
 | `kafkajs_commits_without_moved_partition` | Partly fixed: not in some transactions with a second send | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md), [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit |
@@ -893,7 +899,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `agent_delays_production_producer` | Fixed | [agent-delays-production-producer](producers/agent-delays-production-producer.md) | `burst_gets_tagged_ids_of_its_own_second_and_leaves_half_to_production` | Agents get at most half of a shard's producer IDs |
 | `agent_exhausts_producer_ids_of_others` | Fixed | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `test_burst_of_an_agent_gets_all_its_ids` | A request beyond the limit waits for a later second |
 | `sarama_keeps_refused_producer_id` | Fixed | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `test_burst_of_an_agent_gets_all_its_ids` | A request beyond the limit waits for a later second |
-| `rebuilt_replica_needs_controller` | Fixed | [rebuilt-replica-needs-controller](producers/rebuilt-replica-needs-controller.md) | `test_replica_that_was_rebuilt_without_the_controller_counts_for_appends` | One more round trip in each enforcement |
+| `rebuilt_replica_needs_controller` | Fixed | [rebuilt-replica-needs-controller](producers/rebuilt-replica-needs-controller.md) | `test_replica_that_was_rebuilt_without_the_controller_counts_for_appends`, which is [looser in time](testing/init-precedes-nodes.md#verdict-on-a-replaced-script) than the script | One more round trip in each enforcement |
 | A forced recovery repeated the producer IDs of a burst | Fixed | [recovery-repeats-producer-id](producers/recovery-repeats-producer-id.md) | [`test_recovered_producer_ids.py`](../../tests/operations/test_recovered_producer_ids.py) | A shard starts at most 1,152 producers a second |
 | A promotion took records above its limits to finish a transaction | Fixed | [completion-exceeds-record-limits](promotion/completion-exceeds-record-limits.md) | `earlier_request_takes_no_record_to_finish_a_transaction` | Fewer requests finish a partly promoted transaction |
 | `concurrent_promotions_split_transaction` | Fixed | [concurrent-promotions-split-transaction](promotion/concurrent-promotions-split-transaction.md) | `concurrent_promotions_split_no_transaction` | One more query of the catalog for each promotion |
@@ -945,9 +951,11 @@ The audit, also model-written, read the manual, the tests and the code.
 | `slow_inbound_link_keeps_leadership` | Fixed | [slow-node-keeps-leading](replication/slow-node-keeps-leading.md) | `node_whose_inbound_link_is_too_slow_stops_leading` | Responses are sent twice while a window is full |
 | A flush counted twice, and production was refused | Fixed | [flush-counted-twice](resources/flush-counted-twice.md) | `stream_of_severed_forks_leaves_space_for_a_topic_that_still_grows` | A sum for each segment |
 | One message of many entries took a follower's reserve | Fixed | [message-passes-disk-credit](resources/message-passes-disk-credit.md) | `follower_that_an_outage_of_the_store_has_filled_evicts_after_it` | Not measured |
+| `lagging_partition_evades_unsent_bound` | Fixed | [partly-reserved-response-not-counted](resources/partly-reserved-response-not-counted.md) | `test_response_with_a_batch_from_a_segment_counts_as_unsent` | Such responses also shrink other consumers' while they are unsent |
 | `first_size_limit_refused` | Fixed | [pins-block-production](resources/pins-block-production.md) | `lower_retention_is_accepted_although_it_fits_only_without_a_fork` | None |
 | `refusals_name_hidden_forks` | Fixed | [pins-block-production](resources/pins-block-production.md) | `error_names_no_fork_that_its_principal_cannot_see` | An append's refusal names forks only to a principal that can see all |
 | `fork_ignores_empty_topic_retention` | Fixed | [pins-block-production](resources/pins-block-production.md) | `fork_leaves_space_for_the_retention_of_partitions_without_records` | An empty topic's `retention.bytes` takes the forks' headroom |
+| `slow_follower_exceeds_leader_memory` | Fixed: no release has it | [slow-follower-keeps-evicted-entries](resources/slow-follower-keeps-evicted-entries.md) | `appends_for_a_slow_follower_are_discarded_when_the_log_evicts_their_entries` | Such a follower needs a snapshot |
 | `split_stops_continuous_forks` | Fixed | [split-stops-continuous-forks](resources/split-stops-continuous-forks.md) | `copies_of_a_split_stop_no_continuous_fork` | New forks are still refused during the copies |
 | A compaction's pending base stopped continuous forks | Fixed | [split-stops-continuous-forks](resources/split-stops-continuous-forks.md) | `a_pending_base_stops_no_continuous_fork` | Not measured |
 | `slow_link_never_gets_records` | Fixed | [unread-responses-memory](resources/unread-responses-memory.md) | `test_slow_readers_get_their_responses_within_the_memory_bound` | Fetch responses shrink while slow consumers hold unsent ones |
@@ -1072,7 +1080,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Its consumer never fetches after a failed OffsetFetch | Open | [librdkafka-drops-offset-query](groups/librdkafka-drops-offset-query.md) | [`test_offset_fetch.py`](../../tests/groups/test_offset_fetch.py) |  |
 | Without a controller voter, kafka-python and aiokafka stall | Open | [aiokafka-needs-controller](reads/aiokafka-needs-controller.md) | [`aiokafka_needs_controller_voter`](../../tests/known_bugs/aiokafka_needs_controller_voter.py) |  |
 | Written forks of 2,000 partitions exceed a small node's limit | Open | [memory-without-budget](resources/memory-without-budget.md) | [`wide_forks_exceed_memory`](../../tests/known_bugs/wide_forks_exceed_memory.py) |  |
-| A corrupt checkpoint stops a one-node cluster | Partly fixed: not if the node stops before it has found the damage | [one-node-loses-checkpoint](replication/one-node-loses-checkpoint.md) | `only_node_writes_its_corrupt_checkpoints_again` | The encoding holds the replication thread |
+| A corrupt checkpoint stops a one-node cluster | Partly fixed: not if the node stops before it has found the damage | [one-node-loses-checkpoint](replication/one-node-loses-checkpoint.md) | `only_node_writes_its_corrupt_checkpoints_again`, `test_only_node_starts_with_a_corrupt_checkpoint` | The encoding holds the replication thread |
 | A follower whose reserve is taken stays full | Partly fixed: not if other programs take the released space too | [pins-block-production](resources/pins-block-production.md) | `follower_whose_reserve_other_programs_have_taken_evicts_after_an_outage`, `follower_whose_released_space_other_programs_take_evicts_after_an_outage` | A file of 2% of the disk limit, and at most 1 GiB |
 | With two live nodes, a clock that was ahead pauses retention | Partly fixed: each change of leader restarts the wait | [fast-clock-pauses-retention](replication/fast-clock-pauses-retention.md) | `records_that_a_fast_clock_has_dated_expire_and_never_early`, `record_that_a_fast_clock_has_dated_expires_while_leaders_change` | One lookup for each log and pass |
 | A promotion without limits never ends while new keys arrive | Partly fixed: the report has the limits to send | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | [`new_keys_restart_promotion_check`](../../tests/known_bugs/new_keys_restart_promotion_check.py) | Not measured |
@@ -1085,8 +1093,8 @@ The audit, also model-written, read the manual, the tests and the code.
 | kafka-python loses its assignment in an interrupted join | Open | [kafka-python-interrupted-join](groups/kafka-python-interrupted-join.md) | [`kafka_python_interrupts_join`](../../tests/known_bugs/kafka_python_interrupts_join.py) |  |
 | Admin clients are refused without a fault | Proven unfixable | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | [`admin_clients_take_turns`](../../tests/known_bugs/admin_clients_take_turns.py), [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
 | A librdkafka admin client times out waiting for the controller | Partly fixed: not for an only bootstrap server, or a silent controller, whose proof is unchecked | [admin-client-waits-for-removed-controller](producers/admin-client-waits-for-removed-controller.md), [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_librdkafka_admin_client_leaves_a_controller_that_has_stopped`, `test_librdkafka_connection_that_has_only_read_offsets_ends_with_its_controller`, [`admin_waits_for_silent_controller`](../../tests/known_bugs/admin_waits_for_silent_controller.py) | A client whose only bootstrap server is lost waits for it |
-| Clients wait for their request timeout at a silent machine | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
-| After a power loss of all nodes, librdkafka took 63 s | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
+| Clients wait for their request timeout at a silent machine | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | [`test_silent_machines.py`](../../tests/kafka_api/test_silent_machines.py) |  |
+| After a power loss of all nodes, librdkafka took 63 s | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | [`test_silent_machines.py`](../../tests/kafka_api/test_silent_machines.py) |  |
 | A stalled client holds production's memory for 2 s | Open | [overload-and-stalled-clients](resources/overload-and-stalled-clients.md) | `test_request_that_stalls_in_its_second_half_delays_no_append` |  |
 | Beyond 4,096 transactional IDs in a shard, an idle producer is evicted | Open | [memory-without-budget](resources/memory-without-budget.md) | [`test_coordinator_limits.py`](../../tests/transactions/test_coordinator_limits.py) |  |
 
@@ -1102,7 +1110,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | Java consumers fall behind at 25 MB/s a node | Open | [stock-clients-on-machines](../measurements/stock-clients-on-machines.md) | None |  |
 | Release 0.4 is slower than 0.3 in appends, forks, rebuilds and failover | Open | [release-0.4-cost](../measurements/release-0.4-cost.md) | None |  |
 | Ingest, replay and compaction miss their goals | Open | [release-0.4-figures](../measurements/release-0.4-figures.md) | None |  |
-| Kafka Connect's retries can duplicate records | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | None |  |
+| Kafka Connect's retries can duplicate records | Open | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_retry_of_an_internal_record_is_stored_once` |  |
 | The guarantees and the known issues omitted known exceptions | Fixed | [unreproduced-observations](testing/unreproduced-observations.md) | None | None |
 | Some outcomes depend on timers, or on a guess at the client | Open | [unreproduced-observations](testing/unreproduced-observations.md) | None |  |
 

@@ -32,4 +32,5 @@ the changes to truncated offsets and lost transactions (`2e4c1e98`), the repaire
 - sarama after a restore. Its commits were imitated with librdkafka.
 - Without their fixes: `commit_sent_after_the_election_is_not_refused_as_late`, the two unit tests of a sole member's generations, and the two scenarios of `max_split_tails`.
 - Two changes that a repeated split needs have no test: the map without announcements, and a running child's repeated `FinishSplit`.
+- Several [tests of the links' fixes](../bugs/testing/link-tests-on-release-0.4.md) were never seen to fail.
 - "Held by forks" in a browser, and the console's "Older" on a compacted topic.
