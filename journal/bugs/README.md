@@ -230,6 +230,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Short-lived topics moved replicas without end](membership/short-lived-topics-move-replicas.md)
 - [A split's freeze could stop production for long](membership/split-freeze-stops-production.md)
 - [Small segments were copied and deleted at the pace of their syncs](membership/small-segments-wait-for-syncs.md)
+- [Forks that exist only during the copies cancel an automatic split for good (open)](membership/tails-cancel-automatic-split.md)
 
 ## Object store
 
@@ -639,7 +640,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 216 | 162 | 38 | 13 | 3 |
+| [Later finds](#later-finds) | 217 | 162 | 38 | 14 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -781,6 +782,7 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
+| `tails_cancel_automatic_split` | Open: a regression of the limit on tails; no fix was attempted | [tails-cancel-automatic-split](membership/tails-cancel-automatic-split.md) | [Expected failure](../../tests/known_bugs/tails_cancel_automatic_split.py) |  |
 | A request for a producer ID beyond the limit waits for a later second | Open | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `burst_of_producers_waits_for_no_later_second` |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |

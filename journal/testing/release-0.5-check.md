@@ -22,6 +22,7 @@ the changes to truncated offsets and lost transactions (`2e4c1e98`), the repaire
 | Python callbacks, bounded streams and branches over several sources (`10fd232b`) | Two regressions of the callbacks, and a pass during a stream's first page |
 | Lowered group offsets (`10fd232b`) | Two regressions: an unavailable shard failed all of OffsetFetch, and a commit in a recreated topic was rewound |
 | kafkajs's additions (`10fd232b`) | A loss at the first addition, and a refusal after an idle close |
+| The limit on the tails of a split (`39ea8c4f`) | An abandoned split is not repeated |
 
 ## Not tested
 
@@ -33,4 +34,3 @@ the changes to truncated offsets and lost transactions (`2e4c1e98`), the repaire
 - Without their fixes: `commit_sent_after_the_election_is_not_refused_as_late`, the two unit tests of a sole member's generations, and the two scenarios of `max_split_tails`.
 - Two changes that a repeated split needs have no test: the map without announcements, and a running child's repeated `FinishSplit`.
 - Several [tests of the links' fixes](../bugs/testing/link-tests-on-release-0.4.md) were never seen to fail.
-- "Held by forks" in a browser, and the console's "Older" on a compacted topic.

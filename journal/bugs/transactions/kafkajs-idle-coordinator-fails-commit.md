@@ -1,6 +1,6 @@
 # An idle close of the coordinator's connection fails kafkajs's commit (open)
 
-**Found by** a model-written tester: `kafkajs_idle_coordinator_fails_commit`. It is a cost of [the check for a lost second addition](kafkajs-second-addition-lost.md): `91245406` accepts the commit.
+**Found by** a model-written tester: `kafkajs_idle_coordinator_fails_commit`. It is a cost of [the check for a lost second addition](kafkajs-second-addition-lost.md): `91245406` accepts the commit. Release 0.4 refuses it too.
 
 **Symptom.** Without a fault, a commit to one partition gets `INVALID_TXN_STATE`. Nothing is lost. With the defaults it takes a transaction of over 10 minutes; the script lowers `connection_idle_timeout_ms` to 3 s.
 
