@@ -4,6 +4,7 @@
 
 **Symptom.** A cluster grew from 3 to 6 nodes, and an agent wrote 40 forks of 2,000 partitions during the copies. Two of three splits were abandoned, and not repeated after the forks' drop.
 The nodes led 333, 334, 666, 667, 0 and 0 partitions, and the status had no problem. Nothing is lost. With the forks written before the growth, the splits were deferred, and the topic spread.
+Ordinary load suffices: under `bench --profile freight`, 1 and 2 of 6 splits were abandoned in two runs, the latter at about 26,000 tails.
 
 **Cause.** The limit uses the abandonment for full disks, and `core/src/placement/growth.rs` never proposes a parent whose last split was abandoned.
 

@@ -26,6 +26,8 @@ It found lost records in 3 of 3 runs on three nodes, and in 2 of 3 on one. Only 
 | The test of name reuse on new connections accepts 3 refusals after 250 ms (`cebefc80`, `adb51fef`) | Date the backlog without a timer |
 | No test on real processes shows old nodes that cannot read the store and acknowledge records after a restore (`c9a8deef`). The simulator does | Add a script |
 | The tests of promotion jobs and of DeleteRecords on older connections went with their mechanisms (`a78d5822`, `ee510d40`) | Restore them with the fixes |
+| `test_commit_succeeds_on_a_new_connection[partitions0]` became an expected failure, which would also accept a commit without its record | Assert the records apart from the refusal |
+| `fork_tails_prolong_split` is deleted. No test bounds a split's pause at `max_split_tails`, or checks its default | Add a script at the default limit |
 | A `race` script passes whether or not its bug shows | Make the triggers deterministic |
 | 2,214 of 5,000 seeds are recorded, without the slowest. Random seeds move no `ctime` | Run them to the end |
 | One planted bug, uncorrected offsets of a branch, failed 2 of 20 seeds and no scenario | Add a scenario |

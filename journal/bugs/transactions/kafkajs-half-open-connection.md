@@ -17,7 +17,11 @@ a batch with `b` for Q, Metadata for the same topics, a batch with `b` for R, an
 2. Two sends had `b` each, and the client's Metadata expired between them. Nothing has failed.
 
 The first must be refused. The second is plain use: a busy producer's Metadata expires every 5 minutes, and kafkajs can neither repeat nor abort a refused commit.
-So refusing both would regularly end each producer whose transactions have several sends. Nobody but its author has checked this argument.
+So refusing both would regularly end each producer whose transactions have several sends.
+
+**Review.** A model-written tester found that this argument covers only checks at the commit, so it is no proof. If Metadata named one leader for all partitions to kafkajs, each retry would reconnect to it:
+with one shard, all 14 faulty commits of the script were refused. That routing and its cost were only reasoned about. The second history also needs an equal record without a key on both sides of a Metadata request,
+which is rare. Refusing only then would miss a loss without a duplicate.
 
 These options were reasoned, and not built:
 
