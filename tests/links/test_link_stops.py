@@ -1,6 +1,7 @@
 """A link that cannot follow its source says why."""
 
 import contextlib
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -21,7 +22,9 @@ from support.links import (
     produce_records,
     read_contents,
 )
+from support.proxy import KafkaProxy
 from support.releases import get_release_binary
+from support.tcp_proxy import Link as ProxyLink
 from support.waiting import TIMEOUT_S, wait_until
 
 
@@ -105,6 +108,51 @@ def test_resume_accepts_no_later_loss(link: Link) -> None:
         "the link's next read",
     )
     assert "deleted the offsets 20 to 24" in str(link.list_partitions("stop_reason"))
+
+
+def test_resume_accepts_no_later_loss_within_a_backlog(
+    second_cluster: Cluster, target: Cluster, name: str
+) -> None:
+    source, last_value = second_cluster, b"the last record of the backlog"
+
+    class BacklogProxy(KafkaProxy):
+        """Delivers no response with `last_value`, so the copy cannot catch up."""
+
+        def serve_link(self, link: ProxyLink) -> None:
+            self.forward_messages(
+                link, on_response=lambda frame: link.close() if last_value in frame else frame
+            )
+
+    create_topic(source, name)
+    produce_records(source, name, 10)
+    with contextlib.closing(BacklogProxy(source)) as proxy, open_link(source, target, name) as link:
+        link.run_command("create", f"--source={proxy.bootstrap_servers}", f"--topics={name}")
+        link.start_process()
+        link.wait_for_partitions("end_offset", [10])
+        link.kill_processes()
+        # The offsets 15 to 29 exceed the 2 MiB of a partition in one fetch.
+        producer = open_producer(source)
+        for value in [b"deleted"] * 5 + [os.urandom(500_000) for _ in range(15)] + [last_value]:
+            producer.produce(name, value)
+            assert producer.flush(TIMEOUT_S) == 0
+        delete_records(source, name, 0, 15)
+        link.start_process()
+        link.wait_for_partitions("state", ["stopped"])
+        link.run_command("resume", "--accept-data-loss")
+        wait_until(lambda: (link.list_partitions("end_offset")[0] or 0) > 15, "the next read")
+
+        link.kill_processes()
+        produce_records(source, name, 10)
+        delete_records(source, name, 0, 31)
+        link.start_process()
+        wait_until(
+            lambda: (
+                link.list_partitions("state") == ["stopped"]
+                or (link.list_partitions("end_offset")[0] or 0) > 30
+            ),
+            "the link's next read",
+        )
+        assert "to 30 before they were copied" in str(link.list_partitions("stop_reason"))
 
 
 def start_failing_offset_rounds(link: Link) -> None:

@@ -24,7 +24,8 @@ from support.links import (
     produce_records,
     read_contents,
 )
-from support.releases import get_release_binary
+from support.node import start_process
+from support.releases import get_release_binary, upgrade_nodes
 from support.transactions import start_producer, write_value
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -227,6 +228,36 @@ def test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions(
         open_link(source, middle, name) as link,
     ):
         check_copy_of_a_copy(link, tmp_path_factory.mktemp("third"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_records_that_release_0_4_has_copied_are_forked_only_with_whole_transactions(
+    source: Source, name: str, tmp_path: Path
+) -> None:
+    binary = get_release_binary("0.4")
+    with (
+        run_cluster(tmp_path, binary=binary, node_count=1) as target,
+        open_link(source, target, name) as link,
+    ):
+        create_topic(source, name, 2)
+        link.create()
+        command = [str(binary), "link", "run", name, "--bootstrap-server", target.bootstrap_servers]
+        link.processes.append(start_process(command, tmp_path / "link.log"))
+        # Its open transaction keeps the link from the second record of the committed one.
+        blocker = start_producer(source, f"{name}-blocker", **{"transaction.timeout.ms": 600_000})
+        blocker.begin_transaction()
+        blocker.produce(name, b"open", partition=1)
+        assert blocker.flush(TIMEOUT_S) == 0
+        commit_transfer(source, (name, 0), (name, 1))
+        wait_until(lambda: read_contents(target, name), "the first record", interval_s=0.1)
+        link.kill_processes()
+        upgrade_nodes(target)
+        link.start_process()
+        result = target.attempt_command("fork", "create", "draft", f"--parent={name}")
+        blocker.abort_transaction(TIMEOUT_S)
+        assert result.returncode, read_contents(target, "draft")
+        if "a part of a transaction" not in result.stderr:
+            pytest.fail(result.stderr)
 
 
 def test_copy_of_a_copy_is_forked_while_transactions_run(link: Link, tmp_path: Path) -> None:

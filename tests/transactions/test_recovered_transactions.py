@@ -1,5 +1,6 @@
 """Transactions that are open during a forced recovery."""
 
+import contextlib
 from pathlib import Path
 
 import pytest
@@ -7,6 +8,7 @@ from confluent_kafka import KafkaException, Producer
 
 from support.cluster import run_cluster
 from support.links import read_contents
+from support.raw import LATEST_TIMESTAMP, RawClient, decode_records
 from support.recovery import choose_shard_majority, recover_shards
 from support.releases import get_release_binary, upgrade_nodes
 from support.transactions import start_producer, write_value
@@ -48,6 +50,65 @@ def test_transaction_with_a_recovered_participant_can_only_be_aborted(tmp_path: 
 
         values = wait_until(read_values, "the later transactions", interval_s=0.2)
         assert values == [b"later"] * SHARD_COUNT * len(producers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records(tmp_path: Path) -> None:
+    def attempt_commit(producer: Producer, timeout_s: float) -> bool:
+        """After a timeout, librdkafka continues the commit, and the next call waits for it."""
+        with contextlib.suppress(KafkaException):
+            producer.commit_transaction(timeout_s)
+            return True
+        return False
+
+    with (
+        run_cluster(tmp_path, [f"initial_shard_count={SHARD_COUNT}"], node_count=6) as cluster,
+        contextlib.closing(RawClient(cluster)) as raw,
+    ):
+        cluster.create_topic("ledger", SHARD_COUNT)
+        cluster.wait_until_healthy()
+        lost_ids, survivor_id = choose_shard_majority(cluster)
+        # Some of these IDs have their coordinator in an intact shard.
+        names = [f"payer-{index}" for index in range(6)]
+        config = {"transaction.timeout.ms": 600_000, "reconnect.backoff.max.ms": 500}
+        producers = {name: start_producer(cluster, name, **config, log_level=0) for name in names}
+        cluster.stop_nodes([survivor_id])
+        for name, producer in producers.items():
+            producer.begin_transaction()
+            for partition in range(SHARD_COUNT):
+                producer.produce("ledger", name, partition=partition)
+        for producer in producers.values():
+            if producer.flush(TIMEOUT_S):
+                pytest.fail("a record was not acknowledged")
+        cluster.kill_nodes(lost_ids)
+        cluster.start_nodes([survivor_id])
+        for producer in producers.values():
+            if attempt_commit(producer, 0.1):
+                pytest.fail("a commit has succeeded without the majority of a participant")
+
+        def has_marker() -> bool:
+            """A marker in an intact shard shows that a coordinator has decided."""
+            for node_id in set(cluster.nodes) - {*lost_ids, survivor_id}:
+                for partition in range(SHARD_COUNT):
+                    with (
+                        contextlib.suppress(TimeoutError),
+                        contextlib.closing(raw.connect_node(node_id, timeout_s=0.5)) as connection,
+                    ):
+                        result = connection.list_offset("ledger", LATEST_TIMESTAMP, partition)
+                        if result.offset > len(names):
+                            return True
+            return False
+
+        wait_until(has_marker, "a decided commit", interval_s=0.2)
+        recover_shards(cluster, lost_ids, survivor_id)
+        committed_names = [name for name in names if attempt_commit(producers[name], TIMEOUT_S)]
+        values = []
+        for partition in range(SHARD_COUNT):
+            connection = raw.connect_leader("ledger", partition)
+            result = connection.fetch_partition("ledger", 0, partition=partition)
+            values += [record.value for record in decode_records(result.records or b"")]
+        record_counts = {name: values.count(name.encode()) for name in committed_names}
+        assert record_counts == dict.fromkeys(committed_names, SHARD_COUNT)
 
 
 @pytest.mark.parametrize("has_later_write", [False, True])
