@@ -33,7 +33,20 @@ A copy of a copy saw no transactions. The middle cluster now describes its own l
 - The samples serve neither a branch over two links nor a fork of a continuous fork, and a stopped link takes none.
 - Transactions that were copied before protocol version 7, or through a cluster of release 0.4, are unknown.
 
-**Tests.** `tests/links/test_link_transactions.py`. Two are expected failures: `test_end_of_a_copy_is_forked_while_transactions_overlap`, and `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions`.
+**Release 0.4: remedies work, and are not built.** So both cases are open bugs, and no limits. Two histories ran on real clusters of one node. In each, a transaction stays open in partition 1 of the origin.
+Another commits a debit in partition 0, and only in the first history a credit in partition 1. Today, a fork at the end has only the debit in both.
+
+- *Through release 0.4.* The middle cluster's responses were equal in both: the bytes of the fetched batches, the offsets, and `link status` apart from its times, with a lag of 0. So the middle cluster alone cannot tell them apart, and a
+  confirmation against its ends accepted both. But its `link status` shows that the topic is a copy. Refusing both would refuse only forks at the end of a copy whose source is a running link in release 0.4, until that is upgraded or cut over.
+  The status also names the origin, whose offsets the copies keep. A prototype confirmed against the origin's end offsets. It refused both histories for 5 s, and accepted each in 0.01 s once the open transaction had ended. That fork was whole.
+  It needs a route to the origin, and its credential.
+- *Before protocol version 7.* The same prototype took all records of the upgraded copy for transactional, with the same results. The existing mechanism does that once a later transaction has been copied to the partition: the fork was then refused,
+  and was whole after the open transaction's end. So the fix is to start an upgraded copy's `CopiedTransactions::end_offset` at its end. It would cost one confirmation, and refuse forks at the end of an upgraded copy until its link has run.
+
+Neither prototype ran under continuous transactions, which need samples.
+
+**Tests.** `tests/links/test_link_transactions.py`. Three are expected failures: `test_end_of_a_copy_is_forked_while_transactions_overlap`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions`,
+and `test_records_that_release_0_4_has_copied_are_forked_only_with_whole_transactions`.
 No real Kafka broker was run.
 
 **Cost.** Each fork at the end of a linked topic takes one more round to its leaders. A link lists the source's ends and commits one more entry in each shard every 2 s. While it copies transactions,

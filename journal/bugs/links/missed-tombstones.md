@@ -21,8 +21,20 @@ the partition stops. The holes of the first copy are exempt, since their pass ca
 which serves aborts as holes and reports no horizon.
 
 **What remains.** A `delete.retention.ms` that is lowered and raised again, and a policy that changes twice in release 0.4 or during the first copy. The source's fetch has the same hole for a purged tombstone and for an overwritten value, and its configs are as before.
-Two remedies were reasoned about, and not built. Stopping at each hole after any unobserved time would stop nearly every first copy, and a change can fit between two reads.
-Comparing all keys of the source and the copy after a hole would work, and reads the whole partition each time.
+Stopping at each hole after any unobserved time was rejected by reasoning: it would stop nearly every first copy, and a change can fit between two reads.
+
+**A remedy works, and is not built.** So the bug is open, and is no limit. A prototype with librdkafka read the copy, and then the source up to its current end. It reported each key that has a value in the
+copy and no record in the source. The source was one node of release 0.4, and the link kept following in every case.
+
+| History | Reported keys |
+| --- | --- |
+| A tombstone is purged under a temporary `delete.retention.ms`, or a temporary policy; 3 runs each | The deleted key |
+| The same config changes, but the hole is of an overwritten value; 3 runs each | None |
+| 200,000 keys of 250 bytes, with about 1,300 updates per second during the comparison; 5 runs | None |
+| 100 of those keys are deleted and purged | Exactly those |
+
+One comparison of those 200,000 keys read about 50 MB from each cluster in 2.8 to 3.5 s, with debug builds on a loaded host, and held all keys in memory. A link that lags behind each pass would repeat it for each.
+The prototype did not cover Kafka, a source that also deletes by retention, a copy that has compacted by another policy, or a comparison that is interrupted.
 
 **Tests.** `link_stops_at_a_hole_after_a_delayed_report_or_a_raised_tombstone_retention`, `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs`,
 `link_stops_only_at_a_purge_beyond_its_end_and_the_horizon_of_its_first_read`, `link_stops_at_a_hole_of_kafka_without_a_known_policy_unless_it_is_in_the_first_copy`.
