@@ -533,6 +533,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A consumer that has no record of a partition skips records after a restore (a limit)](restores/consumer-without-record-skips.md)
 - [A transaction whose start a forced recovery had lost committed without its records](restores/lost-transaction-start-commits.md)
 - [A resumed old node acknowledged forwarded appends, promotions and commits after a claim](restores/old-node-acknowledges-forwarded-append.md)
+- [A commit that waited for a forced recovery succeeded without a lost record](restores/pending-commit-succeeds-after-recovery.md)
 
 ## Reused names
 
@@ -640,7 +641,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 217 | 162 | 38 | 14 | 3 |
+| [Later finds](#later-finds) | 218 | 162 | 38 | 15 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -699,8 +700,8 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `linked_fork_splits_transaction` | Partly fixed: not through a cluster of release 0.4, or for records copied before protocol version 7 | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions` | A fork at the end is refused while transactions overlap for 5 s. Two ListOffsets and one entry in each shard, up to every 50 ms |
-| `link_misses_tombstone_after_config_change` | Partly fixed: not if a Kafka or 0.4 source lowers and raises `delete.retention.ms`, or changes its policy twice in release 0.4 or during a first copy | [missed-tombstones](links/missed-tombstones.md) | `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs`, `link_stops_at_a_hole_of_kafka_without_a_known_policy_unless_it_is_in_the_first_copy` | DescribeConfigs after a fetch with holes |
+| `linked_fork_splits_transaction` | Partly fixed: not through a cluster of release 0.4, or for records copied before protocol version 7. Prototypes of both fixes work | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions`, `test_records_that_release_0_4_has_copied_are_forked_only_with_whole_transactions` | A fork at the end is refused while transactions overlap for 5 s. Two ListOffsets and one entry in each shard, up to every 50 ms |
+| `link_misses_tombstone_after_config_change` | Partly fixed: not if a Kafka or 0.4 source lowers and raises `delete.retention.ms`, or changes its policy twice in release 0.4 or during a first copy. A prototype of the fix works | [missed-tombstones](links/missed-tombstones.md) | `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs`, `link_stops_at_a_hole_of_kafka_without_a_known_policy_unless_it_is_in_the_first_copy` | DescribeConfigs after a fetch with holes |
 | `branch_cuts_output_below_copied_offset` | Fixed | [branch-cuts-output-below-copied-offset](branches/branch-cuts-output-below-copied-offset.md) | `test_branch_has_the_output_of_each_input_below_a_plain_commit` | None |
 | `rerun_skips_input_of_uncommitted_partition`, `rerun_skips_topic_without_offsets`, `rerun_skips_intermediate_partition` | Fixed | [branch-skips-input](branches/branch-skips-input.md) | `test_rerun_reads_each_partition_without_an_offset_from_its_start` | More refusals |
 | `branch_skips_compacted_input` | Fixed | [branch-skips-input](branches/branch-skips-input.md) | `test_branch_point_is_refused_once_its_input_is_compacted` | More refusals |
@@ -789,6 +790,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `stream_misses_pass_during_first_page` | Open: no fix was attempted | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | None |  |
 | `pins_block_production_beside_free_nodes` | Open: no fix was attempted | [pins-block-production](resources/pins-block-production.md) | `replicas_that_a_fork_fills_move_to_larger_nodes` |  |
 | `small_response_keeps_whole_requests` | Open: no fix was built | [unsent-batches-keep-entries](resources/unsent-batches-keep-entries.md) | [Expected failure](../../tests/known_bugs/small_response_keeps_whole_requests.py) |  |
+| A commit that waits for a forced recovery succeeds without a lost record | Open: no fix was attempted | [pending-commit-succeeds-after-recovery](restores/pending-commit-succeeds-after-recovery.md) | `test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records` |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
 | `kafkajs_first_addition_lost` | Open: no fix was attempted | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | [Expected failure](../../tests/known_bugs/kafkajs_first_addition_lost.py) |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and a tester found that its proof covers only checks at the commit | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
@@ -884,7 +886,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `large_group_offsets_never_copied` | Fixed | [large-offsets-never-copied](links/large-offsets-never-copied.md) | `large_offsets_are_sent_in_several_requests_of_whole_groups`, `test_group_above_64_mib_is_copied` | One group is limited to 256 MiB |
 | `relinked_topics_block_forks` | Fixed | [relinked-topics-block-forks](links/relinked-topics-block-forks.md) | `test_copies_in_the_source_refuse_no_fork_of_its_original` | None |
 | `link_follows_restored_source_silently` | Fixed | [restored-source-changes-cluster-id](links/restored-source-changes-cluster-id.md) | `test_link_stops_after_its_source_is_restored_or_replaced` | A drill has its original's Kafka cluster ID |
-| A resumed link accepted later losses | Fixed | [resume-accepts-later-losses](links/resume-accepts-later-losses.md) | `test_resume_accepts_no_later_loss` | A copy with holes can stop again while it catches up |
+| A resumed link accepted later losses | Fixed | [resume-accepts-later-losses](links/resume-accepts-later-losses.md) | `test_resume_accepts_no_later_loss`, `test_resume_accepts_no_later_loss_within_a_backlog` | A copy with holes can stop again while it catches up |
 | `second_process_stops_samples` | Fixed | [second-process-stops-samples](links/second-process-stops-samples.md) | `test_open_transaction_of_another_topic_refuses_no_fork_with_two_processes` | The first sample can take 2 s |
 | `source_fault_invents_transactions` | Fixed | [source-fault-invents-transactions](links/source-fault-invents-transactions.md) | `test_aborted_transaction_is_copied_without_the_controller_of_the_source` | One more connection to the source |
 | `stale_sample_refuses_chained_fork` | Fixed | [stale-sample-refuses-chained-fork](links/stale-sample-refuses-chained-fork.md) | `test_open_transaction_in_a_topic_of_the_source_refuses_no_fork_of_a_chained_copy` | None |
@@ -1049,9 +1051,9 @@ The audit, also model-written, read the manual, the tests and the code.
 | With two live nodes, a drifting clock shifts relative times | Fixed | [two-clocks-shift-relative-times](reads/two-clocks-shift-relative-times.md) | `two_clocks_that_drift_apart_give_no_time_until_they_agree` | Beyond 2 s of drift, HTTP appends without timestamps fail |
 | librdkafka's new records fail beside a resent one | Proven unfixable | [new-records-fail-with-resent-one](producers/new-records-fail-with-resent-one.md) | `test_new_records_do_not_fail_with_a_resent_one` |  |
 | Under a reused name, another log's position is refused | Proven unfixable | [new-name-counts-as-reused](reused-names/new-name-counts-as-reused.md) | `test_position_with_an_earlier_epoch_is_refused_only_under_a_reused_name` |  |
-| A fork of a linked topic has a part of a transaction | Partly fixed: not through a cluster of release 0.4, or for records copied before protocol version 7 | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions` | A fork at the end is refused while transactions overlap for 5 s. Two ListOffsets and one entry in each shard, up to every 50 ms |
+| A fork of a linked topic has a part of a transaction | Partly fixed: not through a cluster of release 0.4, or for records copied before protocol version 7. Prototypes of both fixes work | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions`, `test_records_that_release_0_4_has_copied_are_forked_only_with_whole_transactions` | A fork at the end is refused while transactions overlap for 5 s. Two ListOffsets and one entry in each shard, up to every 50 ms |
 | A link from Kafka before 3.1 appends the records of a recreated topic | Fixed | [source-without-topic-ids](links/source-without-topic-ids.md) | `test_source_that_cannot_fetch_by_topic_id_is_refused` | Such a source is refused |
-| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: proven unfixable for a complete transaction; the proof for pending markers has no verdict; a repeated split can stall | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`, `forced_recovery_keeps_all_or_none_of_a_decided_transaction` | A second copy; open transactions must abort |
+| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: proven unfixable for a complete transaction; the proof for pending markers holds for the records, but not for the commit's response; a repeated split can stall | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`, `forced_recovery_keeps_all_or_none_of_a_decided_transaction` | A second copy; open transactions must abort |
 | kafka-python reports a stopped fork early | Proven unfixable | [stopped-fork-ends](forks/stopped-fork-ends.md) | [`stopped_fork_interrupts_kafka_python`](../../tests/known_bugs/stopped_fork_interrupts_kafka_python.py) |  |
 | An erased node that restarts again confirms an old map | Fixed | [restarted-empty-node-confirms-old-map](reads/restarted-empty-node-confirms-old-map.md) | `test_restart_does_not_confirm_an_old_map` | None |
 
