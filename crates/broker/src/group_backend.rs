@@ -436,7 +436,11 @@ impl GroupBackend for Backend {
         let to_log = |(target, is_readable): (Target, bool)| ResolvedLog {
             is_readable,
             topic: to_reference(&target),
-            epoch: Some(target.get_log_epoch()),
+            // sarama keeps the epoch of a dropped topic, which is then not that of a lost one.
+            epoch: Some(match target.may_have_predecessor() {
+                true => target.get_log_epoch().with_last_skipped_id(0),
+                false => target.get_log_epoch(),
+            }),
             first_offset: target.get_source(0).first_offset,
         };
         Ok(targets.into_iter().map(|target| target.map(to_log)).collect())

@@ -81,6 +81,10 @@ impl LogEpoch {
         self.value.saturating_sub_unsigned(self.truncation_count)
     }
 
+    pub fn get_truncation_count(self) -> u32 {
+        self.truncation_count
+    }
+
     pub fn get_value(self) -> i32 {
         self.value
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use forklog_cluster::protocol::FindTruncationEnd;
 use forklog_cluster::{Cluster, Result};
 use forklog_core::encode;
-use forklog_core::shard::ShardCommand;
+use forklog_core::shard::{ReadError, Shard, ShardCommand};
 use forklog_replication::{LeaderCommandSource, Priority};
 
 use crate::machine::ShardMachine;
@@ -26,11 +26,17 @@ pub(crate) fn create_leader_command_source(cluster: Arc<Cluster>) -> LeaderComma
 
 pub(crate) async fn find_truncation_end(
     service: &ShardService,
-    FindTruncationEnd { shard_id, source, truncation_count }: FindTruncationEnd,
+    FindTruncationEnd { shard_id, source, truncation_count, recorded_count }: FindTruncationEnd,
 ) -> Result<i64> {
-    let find_end = move |machine: &mut ShardMachine, _| {
-        machine.shard.find_truncation_end(&source, truncation_count)
+    let (host, owner_id) = (service.router.host_for(shard_id), source.log_id.owner_id);
+    let find_end = move |shard: &Shard| shard.find_truncation_end(&source, truncation_count);
+    let Some(recorded_count) = recorded_count else {
+        let read = move |machine: &mut ShardMachine, _| find_end(&machine.shard);
+        return Ok(host.read_confirmed(Priority::High, shard_id, read).await??);
     };
-    let host = service.router.host_for(shard_id);
-    Ok(host.read_confirmed(Priority::High, shard_id, find_end).await??)
+    let end = host.call(Priority::High, move |replicas| {
+        let shard = &replicas.get_mut(shard_id).ok()?.get_machine().shard;
+        shard.has_recorded_truncations(owner_id, recorded_count).then(|| find_end(shard))
+    });
+    Ok(end.await.unwrap_or(Err(ReadError::Unavailable))?)
 }

@@ -233,6 +233,8 @@ define_requests! {
             shard_id: ShardId,
             source: LogSource,
             truncation_count: Option<u32>,
+            /// If set, any replica that has recorded this many truncations answers, with a lower bound.
+            recorded_count: Option<u32>,
         } -> i64 = 71;
         /// The highest end offset of a closed topic's written partitions, or 0.
         GetTopicEnd { shard_id: ShardId, topic_id: TopicId, #[tag(120)] split_count: usize } -> i64 = 50;

@@ -37,6 +37,11 @@ impl Shard {
         }
     }
 
+    /// Whether this replica has the ends of the first `truncation_count` truncations of a topic.
+    pub fn has_recorded_truncations(&self, topic_id: TopicId, truncation_count: u32) -> bool {
+        truncation_count == 0 || self.truncation_ends.contains_key(&(topic_id, truncation_count))
+    }
+
     /// Returns the lowest end of a topic's log at a truncation after the first `truncation_count`, but
     /// at least its start. `None` denotes an earlier log, which ends at that start. A leader that has
     /// not recorded the truncation yet has appended nothing after it, so the current end counts too.
