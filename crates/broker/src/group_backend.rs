@@ -406,9 +406,10 @@ impl GroupBackend for Backend {
 
     async fn clamp_truncated_offsets(
         &self,
+        principal: &Principal,
         offsets: Vec<(PartitionId, &mut CommittedOffset)>,
     ) -> Result<(), BackendError> {
-        let result = clamp_truncated_offsets(&self.access.cluster, self.class, offsets).await;
+        let result = clamp_truncated_offsets(&self.access, principal, offsets).await;
         result.map_err(|_| BackendError::Unavailable)
     }
 

@@ -242,9 +242,8 @@ pub(crate) async fn find_epoch_ends(
     for (log, &epoch) in logs.iter().zip(&requested_epochs) {
         queries.push(async move {
             let ConfirmedLog { target, address, .. } = log.as_ref().map_err(Clone::clone)?;
-            let (cluster, partition) = (&client.access.cluster, address.source.log_id.partition);
             let end =
-                find_truncation_end(cluster, address.class, target, partition, epoch, None).await?;
+                find_truncation_end(&client.access, target, address.clone(), epoch, None).await?;
             let is_same_log = target.get_log_epoch().find_earlier_truncation_count(epoch).is_some();
             Ok::<_, RequestError>((end, is_same_log))
         });

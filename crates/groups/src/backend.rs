@@ -284,6 +284,7 @@ pub trait GroupBackend: Send + Sync + 'static {
     /// validation of its epoch gives. Only such an offset takes a query.
     async fn clamp_truncated_offsets(
         &self,
+        _principal: &Self::Principal,
         _offsets: Vec<(PartitionId, &mut CommittedOffset)>,
     ) -> Result<(), BackendError> {
         Ok(())

@@ -3,7 +3,7 @@
 //! Committed records are never truncated, so a batch's epoch need not tell its leader. It tells its
 //! log instead. Clients keep it with their position, which then cannot pass for a position in a later
 //! log that has taken the name with `name.reuse`. Only a restore or a forced recovery does truncate a
-//! log, and each raises a topic's epoch by 1.
+//! log, and each raises its epoch.
 
 /// Lower epochs identify no log: they are Raft terms, which batches carry below protocol version 4, or
 /// values that an application chose.

@@ -159,8 +159,9 @@ impl Target {
             Self::Topic(topic) => epoch
                 .with_last_skipped_id(topic.last_skipped_id)
                 .with_truncation_count(topic.truncation_count),
-            // A fork does not count its truncations.
-            Self::Fork { .. } => epoch,
+            Self::Fork { descriptor, .. } => {
+                epoch.with_truncation_count(descriptor.truncation_count)
+            }
         }
     }
 

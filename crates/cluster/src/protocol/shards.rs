@@ -235,6 +235,8 @@ define_requests! {
             truncation_count: Option<u32>,
             /// If set, any replica that has recorded this many truncations answers, with a lower bound.
             recorded_count: Option<u32>,
+            /// Only for a fork, whose counts are the cluster's: a catalog index at which it existed.
+            catalog_index: Option<u64>,
         } -> i64 = 71;
         /// The highest end offset of a closed topic's written partitions, or 0.
         GetTopicEnd { shard_id: ShardId, topic_id: TopicId, #[tag(120)] split_count: usize } -> i64 = 50;

@@ -84,6 +84,9 @@ pub struct ClusterMap {
     /// Whether the cluster has formed with [`Feature::UniqueClusterIds`].
     #[tag(73)]
     pub has_unique_id: bool,
+    /// The restores, and the forced recoveries of a shard.
+    #[tag(74)]
+    pub truncation_count: u32,
     /// The nodes that are slower than the others, and the main cause for each.
     #[tag(90)]
     pub slow_nodes: BTreeMap<NodeId, SlowResource>,
@@ -231,8 +234,9 @@ impl ClusterMap {
 
     /// Needs [`Feature::TruncationEpochs`]. It raises the epochs of the selected topics, so the caller
     /// skips a log ID, which keeps them below those of later logs.
-    pub(super) fn record_truncation(&mut self, is_selected: impl Fn(&Topic) -> bool) {
-        for topic in self.topics.values_mut().filter(|topic| is_selected(topic)) {
+    pub(super) fn record_truncation(&mut self, is_selected: impl Fn(&Placement) -> bool) {
+        self.truncation_count += 1;
+        for topic in self.topics.values_mut().filter(|topic| is_selected(&topic.placement)) {
             Arc::make_mut(topic).truncation_count += 1;
         }
     }

@@ -304,6 +304,8 @@ impl Catalog {
             edits,
             excluded_transactions: fork.excluded_transactions,
             max_trimmed_time_ms: fork.max_trimmed_time_ms,
+            truncation_count: 0,
+            preceding_truncation_count: 0,
         };
         self.compress_offsets(&mut descriptor);
         let fork_id = descriptor.id;

@@ -70,6 +70,9 @@ impl Catalog {
             predecessor_uids,
             revokes_credentials,
         );
+        if self.map.supports(Feature::TruncationEpochs) {
+            self.record_fork_truncation(|_| true);
+        }
         self.skip_abandoned_ids(cluster_uid);
         self.get_map_mut().last_skipped_id = self.counters.last_id;
         self.append_audit_event(AuditEvent {

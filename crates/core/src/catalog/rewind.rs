@@ -3,15 +3,16 @@
 //! prefix.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use forklog_api::AuditEvent;
 use serde::{Deserialize, Serialize};
 
 use super::edit_layers::has_lost_edits;
-use super::{Catalog, CatalogError, CatalogResult, ForkEntry, Key, Topic};
+use super::{Catalog, CatalogError, CatalogResult, ForkEntry, Key};
 use crate::fork::{ForkDescriptor, Prefix};
 use crate::shard::LogSource;
-use crate::{Feature, LogId, ShardId, TopicId};
+use crate::{Feature, LogId, Placement, ShardId, TopicId};
 
 /// The audit action of a fork that a recovery drops.
 pub const RECOVERY_DROP_ACTION: &str = "fork.lose";
@@ -136,11 +137,26 @@ impl Catalog {
         self.clear_lost_merges(shard_id, &end_offsets);
         if self.map.supports(Feature::TruncationEpochs) {
             self.counters.last_id += 1;
-            self.get_map_mut().record_truncation(|Topic { placement, .. }| {
+            let is_selected = |placement: &Placement| {
                 (0..placement.partition_count).any(|p| table.get_shard_id(placement, p) == shard_id)
-            });
+            };
+            self.get_map_mut().record_truncation(is_selected);
+            self.record_fork_truncation(is_selected);
         }
         Ok(sequence)
+    }
+
+    /// Raises the epochs of the selected forks, after the map has counted the truncation.
+    pub(super) fn record_fork_truncation(&mut self, is_selected: impl Fn(&Placement) -> bool) {
+        let forks = self.forks.values().map(|entry| &entry.descriptor);
+        for fork in Vec::from_iter(forks.filter(|fork| is_selected(&fork.placement)).cloned()) {
+            let mut fork = Arc::unwrap_or_clone(fork);
+            if fork.truncation_count == 0 {
+                fork.preceding_truncation_count = self.map.truncation_count - 1;
+            }
+            fork.truncation_count = self.map.truncation_count - fork.preceding_truncation_count;
+            let _ = self.replace_descriptor(fork);
+        }
     }
 
     /// A read waits for the merge list of each ancestor that its prefix counts own records of. The

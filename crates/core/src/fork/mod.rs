@@ -98,6 +98,13 @@ pub struct ForkDescriptor {
     /// that is unknown, or if the fork has its topic's first offsets.
     #[tag(254)]
     pub max_trimmed_time_ms: Option<i64>,
+    /// The cluster's restores and forced recoveries, from the first to the last one that can have
+    /// truncated one of the fork's partitions.
+    #[tag(70)]
+    pub truncation_count: u32,
+    /// The cluster's `truncation_count` before the first of those, or 0 without one.
+    #[tag(71)]
+    pub preceding_truncation_count: u32,
 }
 
 impl ForkDescriptor {

@@ -106,8 +106,9 @@ impl Shard {
                 return self.drop_owners(catalog_index, owners);
             }
 
-            ShardCommand::RecordTruncations { truncation_counts } => {
-                self.record_truncations(truncation_counts)
+            ShardCommand::RecordTruncations { truncation_counts, cluster_count } => {
+                self.record_truncations(truncation_counts);
+                self.record_cluster_truncation(cluster_count);
             }
 
             // Continuous forks

@@ -55,6 +55,7 @@ pub(super) enum Key<'a> {
     ProducerPage(LogId, u64) = 47,
     ClosedFork(TopicId) = 50,
     TruncationEnds = 70,
+    ClusterTruncationEnds = 71,
     SplitState = 120,
     ImportPage(u32) = 121,
     SharedEpoch = 122,
@@ -189,6 +190,7 @@ impl Shard {
                 Key::FirstEpoch => shard.objects.first_epoch = decode(&value)?,
                 Key::SharedEpoch => shard.objects.shared_epoch = decode(&value)?,
                 Key::TruncationEnds => shard.truncation_ends = decode(&value)?,
+                Key::ClusterTruncationEnds => shard.cluster_truncation_ends = decode(&value)?,
                 Key::SplitState => shard.split_state = decode(&value)?,
                 Key::ImportPage(index) => {
                     shard.split_state.import_pages.extend([(index, decode(&value)?)])

@@ -247,6 +247,9 @@ pub enum ShardCommand {
     /// ends of the topic's logs once for each count.
     RecordTruncations {
         truncation_counts: Vec<(TopicId, u32)>,
+        /// The cluster's count. For forks, the command records the ends of all logs once for it.
+        #[tag(70)]
+        cluster_count: u32,
     } = 70,
     /// Changes the bases of the topic's log `log_id`.
     Compaction {

@@ -24,6 +24,7 @@ impl Shard {
             transactions,
             split_state,
             truncation_ends,
+            cluster_truncation_ends,
             promotions,
             promotion_fences,
             objects,
@@ -64,6 +65,9 @@ impl Shard {
         }
         changes.set(&Key::Counters, counters);
         changes.set(&Key::SplitState, split_state);
+        if !cluster_truncation_ends.is_empty() {
+            changes.set(&Key::ClusterTruncationEnds, cluster_truncation_ends);
+        }
         if !truncation_ends.is_empty() {
             changes.set(&Key::TruncationEnds, truncation_ends);
         }

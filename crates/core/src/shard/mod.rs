@@ -138,6 +138,7 @@ pub struct Shard {
     transactions: transaction::Transactions,
     split_state: split::SplitState,
     truncation_ends: truncations::TruncationEnds,
+    cluster_truncation_ends: truncations::ClusterTruncationEnds,
     /// Since the shard was restored.
     applied_stop_count: u64,
     staged: promotion::StagedBatches,

@@ -1,4 +1,4 @@
-//! The offsets at which topics ended after a restore or a forced recovery. New records reuse the
+//! The offsets at which logs ended after a restore or a forced recovery. New records reuse the
 //! offsets from there, so a consumer's position from before it is valid only up to that end.
 
 use std::collections::BTreeMap;
@@ -9,6 +9,9 @@ use crate::{LogId, TopicId};
 
 /// By topic and `truncation_count`: the end offset of each written partition.
 pub(super) type TruncationEnds = BTreeMap<(TopicId, u32), Vec<(u32, i64)>>;
+/// By the cluster's `truncation_count`: the end offset of each log, sorted. A fork's end follows from
+/// those of its tail and of the logs that it follows, which can be those of a deleted topic.
+pub(super) type ClusterTruncationEnds = BTreeMap<u32, Vec<(LogId, i64)>>;
 
 impl Shard {
     /// A shard that a truncation has spared records later ends, which no earlier position exceeds.
@@ -22,6 +25,54 @@ impl Shard {
             }
         }
         self.write_truncation_ends(previous_count);
+    }
+
+    /// It also removes the earlier ends of the logs that no longer exist.
+    pub(super) fn record_cluster_truncation(&mut self, cluster_count: u32) {
+        if cluster_count == 0 || self.cluster_truncation_ends.contains_key(&cluster_count) {
+            return;
+        }
+        let mut all_ends = std::mem::take(&mut self.cluster_truncation_ends);
+        let previous_count = all_ends.len();
+        all_ends.values_mut().for_each(|ends| ends.retain(|(id, _)| self.get_log(*id).is_some()));
+        let ends = self.iter_log_ids().filter_map(|id| Some((id, self.get_log(id)?.end_offset)));
+        all_ends.insert(cluster_count, ends.collect());
+        self.cluster_truncation_ends = all_ends;
+        self.write_cluster_truncation_ends(previous_count);
+    }
+
+    pub(super) fn write_cluster_truncation_ends(&mut self, previous_count: usize) {
+        if self.cluster_truncation_ends.len() != previous_count {
+            self.changes.set(&Key::ClusterTruncationEnds, &self.cluster_truncation_ends);
+        }
+    }
+
+    pub fn has_recorded_cluster_truncations(&self, cluster_count: u32) -> bool {
+        self.cluster_truncation_ends.range(cluster_count..).next().is_some()
+    }
+
+    /// Like [`Self::find_truncation_end`], for a fork whose prefix is resolved, and the truncations
+    /// after the cluster's first `cluster_count`.
+    pub fn find_fork_truncation_end(
+        &self,
+        source: &LogSource,
+        catalog_index: u64,
+        cluster_count: u32,
+    ) -> Result<i64, ReadError> {
+        let offsets = self.get_offsets(source, catalog_index)?;
+        let find_log_end = |log_id: LogId| {
+            let find_end = |(_, ends): (_, &Vec<(LogId, i64)>)| {
+                ends.binary_search_by_key(&log_id, |(id, _)| *id).map_or(0, |index| ends[index].1)
+            };
+            let log = self.get_log(log_id)?;
+            let end = self.cluster_truncation_ends.range(cluster_count + 1..).map(find_end).min();
+            Some(end.unwrap_or(log.end_offset).max(log.base_offset))
+        };
+        let end = match source.get_followed_logs() {
+            Some(followed) => self.find_earlier_end(&followed, source.log_id, find_log_end),
+            None => find_log_end(source.log_id).unwrap_or(offsets.end),
+        };
+        Ok(end.min(offsets.end).max(offsets.start))
     }
 
     pub(super) fn remove_truncation_ends(&mut self, topic_id: TopicId) {

@@ -90,6 +90,28 @@ impl Shard {
         Some(end_offset)
     }
 
+    /// The first offset of a continuous fork whose record is not below `find_log_end` of its log. It
+    /// can exceed the end of a fork that has stopped.
+    pub(super) fn find_earlier_end(
+        &self,
+        followed: &FollowedLogs,
+        fork_log_id: LogId,
+        find_log_end: impl Fn(LogId) -> Option<i64>,
+    ) -> i64 {
+        let base_end = find_log_end(LogId { owner_id: followed.base_id, ..fork_log_id });
+        let mut end_offset = base_end.unwrap_or(followed.base_offset);
+        for &owner_id in followed.merged_ids.iter().chain([&fork_log_id.owner_id]) {
+            let log_id = LogId { owner_id, ..fork_log_id };
+            if let Some((list, log)) = self.merge_lists.get(log_id).zip(self.get_log(log_id)) {
+                let own_offset = find_log_end(log_id).unwrap_or(log.base_offset);
+                let later_run = list.iter_own_runs(own_offset, log.end_offset).next();
+                end_offset = (list.find_fork_offset(end_offset, log.end_offset))
+                    .min(later_run.map_or(i64::MAX, |run| run.fork_offset));
+            }
+        }
+        end_offset
+    }
+
     /// The end offset of a continuous fork, given its parent's.
     pub(super) fn get_merged_end(&self, log_id: LogId, parent_end: i64) -> i64 {
         let merge = self.merge_lists.get(log_id).zip(self.get_log(log_id));

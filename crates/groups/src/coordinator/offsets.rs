@@ -321,13 +321,14 @@ impl<B: GroupBackend> Coordinator<B> {
         let mut fetched: FetchedOffsets = offsets.collect();
         let topics = logs.zip(&mut fetched);
         let topics = topics.filter_map(|(log, (_, _, offsets))| Some((log?.topic.id, offsets)));
-        self.clamp_truncated_offsets(topics.collect()).await?;
+        self.clamp_truncated_offsets(context, topics.collect()).await?;
         Ok(fetched)
     }
 
     /// `topics` has each topic's ID and offsets.
     async fn clamp_truncated_offsets(
         &self,
+        context: &RequestContext<B::Principal>,
         topics: Vec<(u64, &mut Vec<FetchedOffset>)>,
     ) -> KafkaResult<()> {
         let mut offsets = Vec::new();
@@ -336,7 +337,8 @@ impl<B: GroupBackend> Coordinator<B> {
                 offsets.push((PartitionId { topic_id, index: index.cast_unsigned() }, committed));
             }
         }
-        let result = self.dependencies.backend.clamp_truncated_offsets(offsets).await;
+        let result =
+            self.dependencies.backend.clamp_truncated_offsets(&context.principal, offsets).await;
         result.map_err(|_| CATALOG_ERROR)
     }
 
@@ -405,7 +407,7 @@ impl<B: GroupBackend> Coordinator<B> {
             return Err(CATALOG_ERROR);
         };
         let topics = offsets_by_topic.iter_mut().map(|(id, offsets)| (*id, offsets));
-        self.clamp_truncated_offsets(topics.collect()).await?;
+        self.clamp_truncated_offsets(context, topics.collect()).await?;
         let topics = names.into_iter().zip(offsets_by_topic);
         Ok(topics
             .filter_map(|(name, (id, offsets))| {

@@ -46,7 +46,7 @@ fn get_scope<'a>(key: &Key<'a>) -> Scope<'a> {
         Key::Counters | Key::ClosedTopic(_) | Key::ClosedFork(_) | Key::Stops(_) => {
             Scope::BothShards
         }
-        Key::LinkFence(_) | Key::TruncationEnds => Scope::BothShards,
+        Key::LinkFence(_) | Key::TruncationEnds | Key::ClusterTruncationEnds => Scope::BothShards,
         Key::UploadFence
         | Key::Object(_)
         | Key::FirstEpoch

@@ -293,6 +293,7 @@ impl Shard {
         shard.changes = std::mem::take(&mut self.changes);
         // The ends that the child has recorded without logs must not return from its checkpoint.
         shard.write_truncation_ends(self.truncation_ends.len());
+        shard.write_cluster_truncation_ends(self.cluster_truncation_ends.len());
         self.get_splits().iter().for_each(|split| shard.add_frozen_split(*split));
         shard.counters.next_producer_sequence = self.counters.next_producer_sequence;
         shard.collection_version = self.collection_version + 1;
