@@ -1,6 +1,7 @@
 """After a restore or a forced recovery, new records take offsets that consumers have passed."""
 
 import contextlib
+import itertools
 import shutil
 import signal
 import subprocess
@@ -10,7 +11,13 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, Message, TopicPartition
+from confluent_kafka import (
+    Consumer,
+    ConsumerGroupTopicPartitions,
+    KafkaException,
+    Message,
+    TopicPartition,
+)
 from confluent_kafka.admin import AdminClient
 
 from support.backups import back_up_cluster, restore_cluster, run_checked_tool
@@ -81,11 +88,16 @@ def run_backed_up_cluster(
             append_values(cluster, name, "kept", record_count)
         if group_offset is not None:
             commit_group_offset(cluster, group_offset)
-        cluster.stop_nodes([1])
-        directory = cluster.nodes[1].data_dir
-        run_checked_tool("backup", "create", "--data-dir", directory, "--to", tmp_path / "backup")
-        cluster.restart_nodes([1])
+        create_backup(cluster, tmp_path)
         yield cluster
+
+
+def create_backup(cluster: Cluster, tmp_path: Path) -> None:
+    shutil.rmtree(tmp_path / "backup", ignore_errors=True)
+    cluster.stop_nodes([1])
+    directory = cluster.nodes[1].data_dir
+    run_checked_tool("backup", "create", "--data-dir", directory, "--to", tmp_path / "backup")
+    cluster.restart_nodes([1])
 
 
 def restore_backup(cluster: Cluster, tmp_path: Path, plan_name: str = "restore.plan") -> None:
@@ -105,7 +117,9 @@ def restore_backup(cluster: Cluster, tmp_path: Path, plan_name: str = "restore.p
         ("java", "orders", False),
         ("kafka-python", "orders", False),
         pytest.param("aiokafka", "orders", False, marks=LIMIT),
-        pytest.param("librdkafka", "trial", False, marks=KNOWN_ISSUE),
+        ("librdkafka", "trial", False),
+        ("java", "trial", False),
+        ("kafka-python", "trial", False),
         pytest.param("librdkafka", "orders", True, marks=KNOWN_ISSUE),
     ],
 )
@@ -181,7 +195,7 @@ def test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing(
         assert read_first_value(cluster, client) == "new 0 0"
 
 
-@pytest.mark.parametrize("name", ["orders", pytest.param("trial", marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("name", ["orders", "trial"])
 def test_group_advances_from_the_end_of_a_restore(tmp_path: Path, name: str) -> None:
     with run_backed_up_cluster(tmp_path, name) as cluster:
         append_values(cluster, name, "lost", 2)
@@ -198,15 +212,72 @@ def test_group_advances_from_the_end_of_a_restore(tmp_path: Path, name: str) -> 
                 consumer.commit(message, asynchronous=False)
 
 
-def fetch_group_offset(cluster: Cluster) -> TopicPartition:
-    with open_consumer(cluster) as consumer:
-        return consumer.committed([TopicPartition("orders", 0)], timeout=60)[0]
+def fetch_group_offset(cluster: Cluster, name: str = "orders") -> TopicPartition:
+    with open_consumer(cluster, name) as consumer:
+        return consumer.committed([TopicPartition(name, 0)], timeout=60)[0]
 
 
-def commit_group_offset(cluster: Cluster, offset: int, leader_epoch: int | None = None) -> None:
-    position = TopicPartition("orders", 0, offset, leader_epoch=leader_epoch or -1)
-    with open_consumer(cluster) as consumer:
+def commit_group_offset(
+    cluster: Cluster, offset: int, leader_epoch: int | None = None, name: str = "orders"
+) -> None:
+    position = TopicPartition(name, 0, offset, leader_epoch=leader_epoch or -1)
+    with open_consumer(cluster, name) as consumer:
         consumer.commit(offsets=[position], asynchronous=False)
+
+
+@pytest.mark.parametrize("first_written_name", ["orders", "continuous", "nested"])
+def test_group_offset_of_each_kind_of_fork_is_lowered_to_its_restored_end(
+    tmp_path: Path, first_written_name: str
+) -> None:
+    arguments = {
+        "continuous": ["--parent=orders", "--mode=continuous"],
+        "nested": ["--parent=continuous", "--mode=continuous"],
+        "unwritten": ["--parent=nested", "--mode=continuous"],
+        "timed": ["--parent=orders", "--at=1"],
+        "severed": ["--parent=orders"],
+        "follower": ["--parent=severed", "--mode=continuous"],
+    }
+    with run_backed_up_cluster(tmp_path) as cluster:
+        for name, options in arguments.items():
+            cluster.run_command("fork", "create", name, *options)
+            commit_group_offset(cluster, 100, name=name)
+        for name in ["continuous", "orders", "nested", "continuous", "follower"]:
+            append_values(cluster, name, "kept", 1)
+        create_backup(cluster, tmp_path)
+        restore_backup(cluster, tmp_path)
+        expected = dict(zip(arguments, [5, 6, 6, 0, 2, 3], strict=True))
+        assert fetch_group_offset(cluster, "timed").offset == expected["timed"]
+        for name in [first_written_name, "orders", *arguments]:
+            if name != "unwritten":
+                append_values(cluster, name, "new", 2)
+        assert {name: fetch_group_offset(cluster, name).offset for name in arguments} == expected
+
+
+def test_fork_offset_is_lowered_only_by_the_restores_after_its_commit(tmp_path: Path) -> None:
+    with run_backed_up_cluster(tmp_path, "trial") as cluster:
+        restore_backup(cluster, tmp_path, "first.plan")
+        cluster.run_command("fork", "create", "later", "--parent=trial")
+        for name in ["trial", "later"]:
+            append_values(cluster, name, "new", 3)
+            commit_group_offset(cluster, 100, name=name)
+            assert fetch_group_offset(cluster, name).offset == 100
+        create_backup(cluster, tmp_path)
+        restore_backup(cluster, tmp_path)
+        for name in ["trial", "later"]:
+            append_values(cluster, name, "newer", 3)
+            assert fetch_group_offset(cluster, name).offset == 5
+
+
+def test_commit_with_the_epoch_of_a_topic_dropped_after_the_restore_is_kept(tmp_path: Path) -> None:
+    """sarama commits each position with the epoch that OffsetFetch has returned."""
+    with run_backed_up_cluster(tmp_path, group_offset=1) as cluster:
+        restore_backup(cluster, tmp_path)
+        epoch = fetch_group_offset(cluster).leader_epoch
+        cluster.run_text_command("topic", "drop", "orders")
+        cluster.create_topic("orders", len(PARTITIONS))
+        append_values(cluster, "orders", "new", 3)
+        commit_group_offset(cluster, 5, epoch)
+        assert fetch_group_offset(cluster).offset == 5
 
 
 @pytest.mark.parametrize("fetches_offset_again", [True, pytest.param(False, marks=KNOWN_ISSUE)])
@@ -263,6 +334,29 @@ def test_lowered_offset_is_not_below_the_start_of_its_partition(tmp_path: Path) 
         for deletion in admin.delete_records([TopicPartition("orders", 0, 3)]).values():
             deletion.result()
         assert fetch_group_offset(cluster).offset == 3
+
+
+@KNOWN_ISSUE
+def test_assigned_consumer_skips_no_record_of_a_fork_that_the_backup_lacks(tmp_path: Path) -> None:
+    with run_backed_up_cluster(tmp_path, record_count=0) as cluster:
+        cluster.run_command("fork", "create", "later", "--parent=orders")
+        append_values(cluster, "later", "lost", 2)
+        command = [
+            *COMMANDS["librdkafka"],
+            cluster.bootstrap_servers,
+            "later",
+            "assign",
+            "earliest",
+        ]
+        with run_consumer(command) as (process, lines):
+            wait_for_values(lines, list_values("lost", 2))
+            process.send_signal(signal.SIGSTOP)
+            restore_backup(cluster, tmp_path)
+            cluster.run_command("fork", "create", "later", "--parent=orders")
+            append_values(cluster, "later", "new", 3)
+            process.send_signal(signal.SIGCONT)
+            wait_for_values(lines, [f"new {partition} 2" for partition in PARTITIONS])
+            assert set(list_values("new", 3)) <= set(lines)
 
 
 @pytest.mark.parametrize("client", ["librdkafka", "java", "kafka-python"])
@@ -334,25 +428,27 @@ def test_forklog_consume_starts_again_only_if_a_restore_has_lost_its_position(
 
 
 @pytest.mark.parametrize("client", ["librdkafka", "java"])
+@pytest.mark.parametrize("name", ["orders", "trial"])
 def test_assigned_consumer_skips_no_record_after_a_forced_recovery(
-    tmp_path: Path, client: str
+    tmp_path: Path, client: str, name: str
 ) -> None:
     with contextlib.closing(Cluster(tmp_path, {})) as cluster:
         cluster.create_nodes(3)
         cluster.initialize()
         cluster.create_topic("orders", len(PARTITIONS))
-        append_values(cluster, "orders", "kept", 2)
+        cluster.run_command("fork", "create", "trial", "--parent=orders")
+        append_values(cluster, name, "kept", 2)
         cluster.wait_until_healthy()
         cluster.stop_nodes([1])
-        append_values(cluster, "orders", "lost", 2)
-        command = [*COMMANDS[client], cluster.bootstrap_servers, "orders", "assign", "earliest"]
+        append_values(cluster, name, "lost", 2)
+        command = [*COMMANDS[client], cluster.bootstrap_servers, name, "assign", "earliest"]
         with run_consumer(command) as (process, lines):
             wait_for_values(lines, list_values("lost", 2))
             process.send_signal(signal.SIGSTOP)
             cluster.kill_nodes([2, 3])
             cluster.start_nodes([1])
             recover_shards(cluster, [2, 3], 1)
-            append_values(cluster, "orders", "new", 3)
+            append_values(cluster, name, "new", 3)
             process.send_signal(signal.SIGCONT)
             wait_for_values(lines, [f"new {partition} 2" for partition in PARTITIONS])
             assert set(list_values("lost", 2) + list_values("new", 3)) <= set(lines)
@@ -382,3 +478,52 @@ def test_group_offset_is_lowered_by_a_coordinator_on_any_node(tmp_path: Path) ->
             with contextlib.closing(Consumer(config)) as consumer:
                 offsets = consumer.committed(positions, timeout=60)
             assert [entry.offset for entry in offsets] == [2] * len(PARTITIONS)
+
+
+@pytest.mark.parametrize("name", ["orders", "trial"])
+def test_restored_group_offset_is_returned_while_its_shard_has_no_leader(
+    tmp_path: Path, name: str
+) -> None:
+    group_ids = [f"group-{index}" for index in range(12)]
+    cluster_directory = tmp_path / "cluster"
+    cluster_directory.mkdir()
+    with contextlib.closing(Cluster(cluster_directory, {"initial_shard_count": 5})) as cluster:
+        cluster.create_nodes(5)
+        cluster.initialize()
+        cluster.create_topic("orders", 20)
+        cluster.run_command("fork", "create", "trial", "--parent=orders")
+        admin = AdminClient({"bootstrap.servers": cluster.bootstrap_servers, "log_level": 0})
+        positions = [TopicPartition(name, partition, 0) for partition in range(20)]
+        for group_id in group_ids:
+            request = [ConsumerGroupTopicPartitions(group_id, positions)]
+            admin.alter_consumer_group_offsets(request)[group_id].result()
+        cluster.wait_until_healthy()
+        cluster.stop_nodes(cluster.nodes)
+        restore_cluster(cluster_directory, back_up_cluster(cluster_directory))
+        cluster.restart_nodes(cluster.nodes)
+        cluster.wait_until_healthy()
+        status = cluster.get_status()
+        with contextlib.closing(RawClient(cluster)) as raw:
+            partitions = raw.describe_topic(name).partitions
+        lost_ids = next(
+            pair
+            for entry in partitions
+            for pair in map(set, itertools.combinations(entry.replica_nodes, 2))
+            if not pair <= set(status["controller_replicas"])
+            and sum(pair <= set(shard["replicas"]) for shard in status["shards"]) <= 2
+        )
+        cluster.kill_nodes(lost_ids)
+        servers = cluster.get_bootstrap_servers(set(cluster.nodes) - lost_ids)
+        remaining_group_ids = itertools.cycle(group_ids)
+
+        def fetch_offsets() -> list[int]:
+            """A group whose coordinator was in a lost shard returns none."""
+            config = {"bootstrap.servers": servers, "group.id": next(remaining_group_ids)}
+            with (
+                contextlib.closing(Consumer(config | {"log_level": 0})) as consumer,
+                contextlib.suppress(KafkaException),
+            ):
+                return [entry.offset for entry in consumer.committed(positions, timeout=3)]
+            return []
+
+        wait_until(lambda: fetch_offsets() == [0] * len(positions), "the offsets of a group")
