@@ -36,6 +36,7 @@ COMMANDS = {
     "aiokafka": [*PYTHON, "aiokafka"],
 }
 KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+KNOWN_STALL = pytest.mark.xfail(raises=TimeoutError, strict=True, reason="docs/known-issues.md")
 LIMIT = pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/reference/limits.md")
 
 
@@ -480,9 +481,11 @@ def test_group_offset_is_lowered_by_a_coordinator_on_any_node(tmp_path: Path) ->
             assert [entry.offset for entry in offsets] == [2] * len(PARTITIONS)
 
 
-@pytest.mark.parametrize("name", ["orders", "trial"])
+@pytest.mark.parametrize(
+    ("name", "offset"), [("orders", 0), ("trial", 0), pytest.param("orders", 1, marks=KNOWN_STALL)]
+)
 def test_restored_group_offset_is_returned_while_its_shard_has_no_leader(
-    tmp_path: Path, name: str
+    tmp_path: Path, name: str, offset: int
 ) -> None:
     group_ids = [f"group-{index}" for index in range(12)]
     cluster_directory = tmp_path / "cluster"
@@ -493,7 +496,7 @@ def test_restored_group_offset_is_returned_while_its_shard_has_no_leader(
         cluster.create_topic("orders", 20)
         cluster.run_command("fork", "create", "trial", "--parent=orders")
         admin = AdminClient({"bootstrap.servers": cluster.bootstrap_servers, "log_level": 0})
-        positions = [TopicPartition(name, partition, 0) for partition in range(20)]
+        positions = [TopicPartition(name, partition, offset) for partition in range(20)]
         for group_id in group_ids:
             request = [ConsumerGroupTopicPartitions(group_id, positions)]
             admin.alter_consumer_group_offsets(request)[group_id].result()
