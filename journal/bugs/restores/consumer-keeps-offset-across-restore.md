@@ -35,7 +35,15 @@ Ending the old epoch at the fork's start needs no ends, but was rejected, since 
 **Open: equal or lower epochs.** Two restores of one backup have the same count, and so do a restore and a forced recovery that it abandons. A topic that was recreated since the backup returns with a lower epoch.
 The second restore has no trace of the first, so only a clock could order their epochs. A random step gives a lower one in half of the cases.
 That case was run without the step, by restoring an earlier backup after two other restores. librdkafka, Java and kafka-python all skipped. librdkafka sent `OffsetForLeaderEpoch`, so a node that recognized the other restore's epoch
-could help it. kafka-python sent none, and Java's requests were not traced. Nothing was built, and this is no proof.
+could help it. kafka-python sent none, and Java's requests were not traced.
+
+**Failed attempt: a random step.** A restore raised each topic's count by a further `cluster_uid % 2^16`, and an epoch up to 2^16 above the current one counted as from before the last truncation. Plans were generated until the second
+step was higher, or lower, than the first. librdkafka, Java and kafka-python skipped nothing in either order. Without the change, librdkafka and Java skipped 2 records of each partition. It was not kept, since two cases that pass without it failed, in one run each:
+
+- The second step is lower, and a librdkafka consumer's position is exactly the backup's end, 2. It read on to offset 7, and its group's offset stayed 2. Presumably it sees no truncation, keeps the higher epoch, and stores no position with a lower one.
+- The range of a topic's epochs covers those of other logs. A commit of 5 with another topic's current epoch, as a tool that copies offsets sends it, was lowered to the restore's end, 2.
+
+Both repeat records and skip none. A range of epochs that belongs to one log and one restore would avoid the second. The first needs epochs that rise from one restore to the next, such as from a count that the operator or the backup's directory keeps. This is no proof.
 
 **Tests.** `test_assigned_consumer_skips_no_record_after_a_restore`, whose cases for aiokafka and a repeated restore are expected failures,
 `test_assigned_consumer_skips_no_record_of_a_fork_that_the_backup_lacks`, also an expected failure, `test_group_offset_of_each_kind_of_fork_is_lowered_to_its_restored_end`, `test_fork_offset_is_lowered_only_by_the_restores_after_its_commit`,
