@@ -269,6 +269,20 @@ def test_fork_offset_is_lowered_only_by_the_restores_after_its_commit(tmp_path: 
             assert fetch_group_offset(cluster, name).offset == 5
 
 
+@KNOWN_ISSUE
+def test_commit_of_a_lost_record_is_lowered_in_a_recreated_topic(tmp_path: Path) -> None:
+    with run_backed_up_cluster(tmp_path) as cluster:
+        append_values(cluster, "orders", "lost", 2)
+        with open_consumer(cluster) as consumer:
+            epoch = poll_message(consumer).leader_epoch()
+        restore_backup(cluster, tmp_path)
+        cluster.run_text_command("topic", "drop", "orders")
+        cluster.create_topic("orders", len(PARTITIONS))
+        append_values(cluster, "orders", "new", 3)
+        commit_group_offset(cluster, 4, epoch)
+        assert fetch_group_offset(cluster).offset == 2
+
+
 def test_commit_with_the_epoch_of_a_topic_dropped_after_the_restore_is_kept(tmp_path: Path) -> None:
     """sarama commits each position with the epoch that OffsetFetch has returned."""
     with run_backed_up_cluster(tmp_path, group_offset=1) as cluster:
