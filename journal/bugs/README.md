@@ -641,7 +641,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 218 | 162 | 38 | 15 | 3 |
+| [Later finds](#later-finds) | 220 | 163 | 39 | 15 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -819,8 +819,9 @@ The audit, also model-written, read the manual, the tests and the code.
 | `aiokafka_assignment_never_commits_after_reset` | Partly fixed: a regression since 0.4; not in a group that may have had members, which is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_aiokafka_with_its_own_assignment_replaces_a_reset_on_a_new_connection`, `aiokafka_with_its_own_assignment_replaces_a_reset_after_the_members_have_exited` | 8 KiB in each shard |
 | `former_member_undoes_reset_after_restart` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | A confirmed read for such a commit, and 13 bytes for a mark |
 | After a restore, Java repeats records of a group that sarama has committed | Partly fixed: a regression since 0.4; not if sarama keeps its partitions across the restore. sarama itself was not run | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record` | The remainder affects each client, not only Java |
-| `commit_relabels_truncated_offset` | Partly fixed: not for the offsets of forks, those that a link or a branch copies, or the lag | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing`, `test_group_advances_from_the_end_of_a_restore`, `test_branch_copies_the_lowered_offset_after_a_restore` | After a restore or a recovery, OffsetFetch reads each shard of a partition without a later commit |
-| A consumer with its own assignment skips records after a restore | Partly fixed: proven unfixable for clients without leader epochs; open for forks, a second restore of one backup, and a topic that was recreated since the backup | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery`, `test_assigned_consumer_skips_no_record_of_a_topic_that_the_backup_lacks` | After a restore or a recovery, one small entry for each election |
+| `commit_relabels_truncated_offset` | Partly fixed: not for the offsets that a link or a branch copies, a topic that was recreated after the restore, or the lag | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing`, `test_group_advances_from_the_end_of_a_restore`, `test_branch_copies_the_lowered_offset_after_a_restore`, `test_group_offset_of_each_kind_of_fork_is_lowered_to_its_restored_end` | After a restore or a recovery, OffsetFetch reads each shard of a partition without a later commit |
+| `offset_fetch_needs_every_shard` | Partly fixed: a regression since 0.4; not if the offset must be lowered, or the shard has had no election since the event | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_restored_group_offset_is_returned_while_its_shard_has_no_leader` | A read of each replica |
+| A consumer with its own assignment skips records after a restore | Partly fixed: proven unfixable for clients without leader epochs; open for a fork that the backup lacks, a topic that was recreated since the backup, and a second restore of one backup, for which an attempt failed | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery`, `test_assigned_consumer_skips_no_record_of_a_topic_that_the_backup_lacks` | After a restore or a recovery, one small entry for each election, and each affected fork's descriptor is written again |
 | `cluster init` timed out on slow disks | Partly fixed: only in the test harness; the command still ignores `--timeout` for its first connection | [init-precedes-nodes](testing/init-precedes-nodes.md) | None | One request to each node |
 | The tests of the links' fixes had not been seen to fail | Partly fixed: 38 of 62 cases fail at their bug on release 0.4; its entry has the others | [link-tests-on-release-0.4](testing/link-tests-on-release-0.4.md) | None | None |
 | `kafka_python_2_taken_for_kafkajs` | Partly fixed: a regression since 0.4; only with the default `client_id` | [kafka-python-2-taken-for-kafkajs](transactions/kafka-python-2-taken-for-kafkajs.md) | `test_client_id_identifies_kafka_python_without_api_versions` | None |
@@ -967,6 +968,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `wide_pollers_slow_consumers` | Fixed | [wide-pollers-slow-consumers](resources/wide-pollers-slow-consumers.md) | `test_consumer_with_records_takes_no_turns_with_idle_fetches` | Sessions can take 30% of the memory limit instead of 25% |
 | `former_member_after_faults --upgrade` | Fixed | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `member_that_left_before_an_upgrade_does_not_undo_a_reset` | In an upgraded cluster, every group counts as one that has had members |
 | `former_member_cannot_commit` | Fixed | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `member_that_has_left_commits_after_a_change_of_other_offsets` | None |
+| `old_epoch_rewinds_recreated_topic` | Fixed: no release has it | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_commit_with_the_epoch_of_a_topic_dropped_after_the_restore_is_kept` | The commit of a lost position is not lowered in such a topic |
 | `drill_of_older_backup_exits` | Fixed | [drill-takes-sibling-for-successor](restores/drill-takes-sibling-for-successor.md) | `test_drill_of_a_backup_from_before_a_restore_runs_beside_its_original` | A node with only outdated addresses can miss a later restore |
 | `frozen_parent_blocks_recovery`, `status_hides_frozen_parent` | Fixed | [frozen-parent-blocks-recovery](restores/frozen-parent-blocks-recovery.md) | `status_and_recovery_handle_a_frozen_parent_whose_child_has_lost_its_majority` | One request in the status for each such split |
 | `lost_transaction_start_commits` | Fixed | [lost-transaction-start-commits](restores/lost-transaction-start-commits.md) | `test_transaction_whose_start_is_lost_cannot_commit`, `only_a_forced_recovery_prevents_later_commits_of_an_epoch` | Each running producer of a recovered coordinator fails its first transaction |
