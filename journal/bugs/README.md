@@ -792,7 +792,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `small_response_keeps_whole_requests` | Open: no fix was built | [unsent-batches-keep-entries](resources/unsent-batches-keep-entries.md) | [Expected failure](../../tests/known_bugs/small_response_keeps_whole_requests.py) |  |
 | A commit that waits for a forced recovery succeeds without a lost record | Open: no fix was attempted | [pending-commit-succeeds-after-recovery](restores/pending-commit-succeeds-after-recovery.md) | `test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records` |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
-| `kafkajs_first_addition_lost` | Open: no fix was attempted | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | [Expected failure](../../tests/known_bugs/kafkajs_first_addition_lost.py) |  |
+| `kafkajs_first_addition_lost` | Open: no fix was attempted | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | Its script, an expected failure |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and a tester found that its proof covers only checks at the commit | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
 | `kafkajs_idle_coordinator_fails_commit` | Open: no fix was attempted | [kafkajs-idle-coordinator-fails-commit](transactions/kafkajs-idle-coordinator-fails-commit.md) | [Expected failure](../../tests/known_bugs/kafkajs_idle_coordinator_fails_commit.py) |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
