@@ -401,6 +401,28 @@ def format_two_topic_sends(other_topic: str) -> list[str]:
     return [send, send.replace("{ topic,", f"{{ topic: '{other_topic}',")]
 
 
+def format_pause(duration_ms: int) -> str:
+    return f"new Promise((resolve) => setTimeout(resolve, {duration_ms}))"
+
+
+class TestIdleClose:
+    @pytest.fixture
+    def cluster(self, tmp_path: Path) -> Iterator[Cluster]:
+        with run_cluster(tmp_path, ["connection_idle_timeout_ms=5000"]) as cluster:
+            yield cluster
+
+    def test_idle_close_between_transactions_fails_no_commit(
+        self, cluster: Cluster, proxy: HookProxy, name: str, run_steps: RunSteps
+    ) -> None:
+        cluster.create_topic(name, 3)
+        cluster.wait_until_healthy()
+        steps = ["begin()", format_keyed_send("order", range(3)), "transaction.commit()"]
+        assert run_steps(*steps) == ["ok"] * 3
+        wait_until(lambda: not proxy.links, "the idle closes")
+        expire_metadata = "Promise.resolve(Date.now = ((now) => () => now() + 301000)(Date.now))"
+        assert run_steps(expire_metadata, *steps) == ["ok"] * 4
+
+
 class TestHandover:
     """Each of four nodes leads one partition."""
 
@@ -534,6 +556,54 @@ class TestHandover:
         results = run_steps("pending", "transaction.commit()")
         expected_count = int(results[-1] == "ok")
         assert self.list_committed_values(cluster, name).count("audit") == expected_count, results
+
+    @pytest.mark.parametrize("is_response_lost", [False, True])
+    @pytest.mark.parametrize("has_earlier_commit", [False, True])
+    def test_lost_first_addition_fails_the_commit(
+        self,
+        proxy: HookProxy,
+        run_steps: RunSteps,
+        has_earlier_commit: bool,
+        is_response_lost: bool,
+    ) -> None:
+        """The send's other addition races the retry, so a record can be omitted or repeated."""
+        lookups: queue.SimpleQueue[None] = queue.SimpleQueue()
+        lookups.put(None)
+        has_reconnected = threading.Event()
+
+        def delay_later_lookups(_: Link, request: bytes) -> bytes:
+            try:
+                lookups.get_nowait()
+            except queue.Empty:
+                has_reconnected.wait(TIMEOUT_S)
+            return request
+
+        def lose_addition(link: Link, request: bytes) -> bytes | None:
+            proxy.hooks = {METADATA: release_lookups}
+            proxy.lossy_links = [link]
+            return request if is_response_lost else link.close()
+
+        def release_lookups(_: Link, request: bytes) -> bytes:
+            has_reconnected.set()
+            return request
+
+        send = format_keyed_send("order", range(2))
+        steps = ["begin()", send, "transaction.commit()"] * has_earlier_commit
+        # The lookups of the next send must not be within a call's latency of the last request.
+        assert set(run_steps(*steps, "begin()", format_pause(1000))) == {"ok"}
+        proxy.hooks = {FIND_COORDINATOR: delay_later_lookups, ADD_PARTITIONS_TO_TXN: lose_addition}
+        assert run_steps(send, "transaction.commit()") == ["ok", "INVALID_TXN_STATE"]
+
+    def test_reconnection_between_transactions_fails_no_commit(
+        self, cluster: Cluster, name: str, run_steps: RunSteps
+    ) -> None:
+        reconnection = ["producer.disconnect()", "producer.connect()"]
+        send, offset = format_keyed_send("order", range(4)), f"sendOffset('{name}', 0)"
+        steps = ["begin()", *reconnection, send, "transaction.commit()"]
+        for requests in [[send], [send, send, offset], [offset, offset, send]]:
+            steps += [*reconnection, "begin()", *requests, "transaction.commit()"]
+        assert run_steps(*steps) == ["ok"] * len(steps)
+        assert self.list_committed_values(cluster, name) == ["order"] * 20
 
     def test_metadata_for_a_second_topic_fails_no_commit(
         self, cluster: Cluster, run_steps: RunSteps

@@ -10,7 +10,7 @@ use forklog_kafka::protocol::messages::{
 
 use crate::client::Client;
 use crate::responses::list_brokers;
-use crate::transactions::authorize_key;
+use crate::transactions::{authorize_key, record_lookup};
 
 pub(crate) const GROUP_KEY_TYPE: i8 = 0;
 const TRANSACTION_KEY_TYPE: i8 = 1;
@@ -70,7 +70,11 @@ pub(crate) async fn find_coordinator(
     let mut entries = Vec::with_capacity(names.len());
     for name in names {
         let key_hash = authorize_name(client, request.key_type, &name).await;
-        entries.push(describe_coordinator(client, key_hash).with_key(name));
+        let entry = describe_coordinator(client, key_hash);
+        if request.key_type == TRANSACTION_KEY_TYPE && entry.error_code == 0 {
+            record_lookup(client, version, &name);
+        }
+        entries.push(entry.with_key(name));
     }
     let refusal_code = ResponseError::GroupAuthorizationFailed.code();
     if entries.iter().any(|entry| entry.error_code == refusal_code)

@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use crate::error::{RequestError, Result};
 use crate::gossip::Gossip;
+use crate::lookup_history::LookupHistory;
 use crate::map_freshness::FreshnessState;
 use crate::metadata_history::MetadataHistory;
 use crate::node_files::{is_stored_map_unconfirmed, load_cluster_uid, load_map};
@@ -51,6 +52,7 @@ pub struct Cluster {
     /// A time since boot.
     pub(crate) start_time: Duration,
     pub(crate) metadata_history: MetadataHistory,
+    pub(crate) lookup_history: LookupHistory,
     pub(crate) producer_history: ProducerHistory,
     pub(crate) freshness: FreshnessState,
     /// See [`Self::get_last_split_time`].
@@ -114,6 +116,7 @@ impl Cluster {
             gossip: Gossip::new(&environment),
             slow_store_reads: SlowStoreReads::default(),
             metadata_history: MetadataHistory::new(),
+            lookup_history: LookupHistory::default(),
             producer_history: ProducerHistory::new(),
             group_aborts: Default::default(),
             config_admin: config.admin_password_hash.clone().map(create_config_admin),

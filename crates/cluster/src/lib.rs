@@ -12,6 +12,7 @@ mod gossip;
 mod handover;
 mod identity;
 mod liveness;
+mod lookup_history;
 mod map;
 mod map_enforcement;
 mod map_freshness;
@@ -52,6 +53,7 @@ pub use self::error::{
     RequestError, Result, convert_batch_error, create_expired_error, create_stopped_error,
 };
 pub use self::identity::Identity;
+pub use self::lookup_history::LookupKey;
 pub use self::map::{
     accept_announced_split, announce_split, publish_map, wait_for_map, wait_for_map_everywhere,
     wait_for_map_on_replay_nodes,

@@ -39,10 +39,12 @@ pub enum ProducerEvent {
     Connection = 0,
     /// Such a connection has ended, or has carried a retriable error.
     Failure = 1,
+    /// The coordinator has received a request other than a successful AddPartitionsToTxn.
+    Checkpoint = 2,
 }
 
 /// Indexed by [`ProducerEvent`].
-type EventTimes = [Instant; 2];
+type EventTimes = [Instant; 3];
 
 struct ClassHistory {
     producers: BTreeMap<ProducerKey, EventTimes>,
@@ -53,13 +55,13 @@ struct ClassHistory {
 impl ClassHistory {
     fn record_event(&mut self, key: ProducerKey, event: ProducerEvent, time: Instant) {
         if self.producers.len() >= MAX_PRODUCERS_PER_CLASS {
-            let get_latest = |times: &EventTimes| times[0].max(times[1]);
+            let get_latest = |times: &EventTimes| times[0].max(times[1]).max(times[2]);
             let mut times = Vec::from_iter(self.producers.values().map(get_latest));
             let median = *times.select_nth_unstable(MAX_PRODUCERS_PER_CLASS / 2).1;
             self.producers.retain(|_, times| get_latest(times) > median);
             self.eviction_time = median;
         }
-        let times = self.producers.entry(key).or_insert([self.eviction_time; 2]);
+        let times = self.producers.entry(key).or_insert([self.eviction_time; 3]);
         times[event as usize] = times[event as usize].max(time);
     }
 
@@ -85,6 +87,16 @@ impl ProducerHistory {
 impl Cluster {
     pub fn record_producer_event(&self, key: ProducerKey, event: ProducerEvent, time: Instant) {
         self.producer_history.get_class(key).lock().record_event(key, event, time);
+    }
+
+    /// Returns `None` unless the history still has the event.
+    pub fn find_producer_event_time(
+        &self,
+        key: ProducerKey,
+        event: ProducerEvent,
+    ) -> Option<Instant> {
+        let history = self.producer_history.get_class(key).lock();
+        Some(history.get_time(key, event)).filter(|&time| time > history.eviction_time)
     }
 
     pub fn get_producer_event_age(&self, key: ProducerKey, event: ProducerEvent) -> Duration {

@@ -109,6 +109,9 @@ impl RpcHandler for Services {
             Request::GetProducerEventAge(request) => respond_now(request, |request| {
                 Ok(cluster.get_producer_event_age(request.key, request.event))
             }),
+            Request::CountCoordinatorLookups(request) => respond_now(request, |request| {
+                Ok(cluster.count_local_lookups(request.key, request.max_age))
+            }),
             Request::GetMap(request) => respond_now(request, |GetMap| Ok(cluster.map.load_full())),
             Request::GetMapState(request) => respond_now(request, |_| Ok(cluster.get_map_state())),
             Request::GetGrantorState(request) => {

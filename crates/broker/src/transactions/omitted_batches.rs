@@ -23,6 +23,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::Instant;
 
 use super::coordinator::{find_shard, get_class};
+use super::lost_requests::RequestCounter;
 use crate::client::Client;
 
 /// Bounds a transactional ID's state. Further shards share the versions of the first ones.
@@ -117,6 +118,7 @@ pub(super) struct AdditionHistory {
     pub has_failure: bool,
     /// When the connection last ended a transaction, and that one's producer.
     last_end: Option<(ProducerEpoch, Instant)>,
+    pub requests: RequestCounter,
 }
 
 impl AdditionHistory {
@@ -250,6 +252,19 @@ impl<'a> CommitCheck<'a> {
         }
     }
 
+    /// Whether a retry can have followed an addition that was lost with the previous connection. This
+    /// connection can still have carried each participant's addition.
+    async fn may_have_lost_first_addition(&self, log_count: usize) -> bool {
+        let (routes, requests) = (self.client.create_routes(), &self.history.requests);
+        let search =
+            requests.find_lost_request(self.client, (&routes, self.class), &self.open.transaction);
+        let Some(start_time) = search.await else { return false };
+        log_count > 1
+            || self
+                .may_have_read_metadata(self.select_lost_addition_slot(&routes), start_time)
+                .await
+    }
+
     /// For kafkajs. `initial_versions` are those of the leaders at its InitProducerId.
     async fn may_have_repeated_send(&self, initial_versions: &[u32]) -> Result<bool> {
         let cluster = &self.client.access.cluster;
@@ -257,6 +272,12 @@ impl<'a> CommitCheck<'a> {
             self.history.find_additions(self.open).filter(|_| !self.history.has_failure);
         let is_log = |participant: &&Participant| matches!(participant, Participant::Log(_));
         let log_count = self.open.participants.iter().filter(is_log).count();
+        if log_count > 0
+            && additions.is_some()
+            && self.may_have_lost_first_addition(log_count).await
+        {
+            return Ok(true);
+        }
         if log_count == 0 || (log_count == 1 && additions.is_some()) {
             return Ok(false);
         }

@@ -20,11 +20,13 @@ use forklog_kafka::protocol::messages::{
     AddPartitionsToTxnResponse, EndTxnRequest, EndTxnResponse, InitProducerIdRequest,
     InitProducerIdResponse, ProducerId,
 };
+use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::coordinator::{
     authorize_key, call_coordinator, create_log_participant, get_class, get_error_code,
 };
+use super::lost_requests::record_checkpoint;
 use super::omitted_batches::{AdditionHistory, check_batches, list_leader_versions};
 use super::stalled_offsets::ExpectedOffsets;
 use crate::client::Client;
@@ -60,6 +62,12 @@ impl TransactionSession {
         }
         self.expected_offsets = None;
         Ok(())
+    }
+
+    fn count_request(&mut self, client: &Client, producer: ProducerEpoch) {
+        if client.profile.may_be_kafkajs() {
+            self.additions.get_or_insert_default().requests.count_request(client, producer);
+        }
     }
 
     fn record_number(&mut self, producer_id: i64, number: u64) {
@@ -103,7 +111,10 @@ pub(crate) async fn initialize_producer(
             if needs_versions { list_leader_versions(&client.create_routes()) } else { Vec::new() };
         let timeout_ms = timeout_ms as u32;
         let command = CoordinatorCommand::Initialize { timeout_ms, expected, leader_versions };
-        Ok(call_coordinator(client, tracker, key, command).await??.producer)
+        let arrival_time = Instant::now();
+        let producer = call_coordinator(client, tracker, key, command).await??.producer;
+        record_checkpoint(client, producer, arrival_time);
+        Ok(producer)
     };
     let result = initialization.await;
     let error_code = get_error_code(&result, version >= FIRST_FENCED_INIT_VERSION);
@@ -164,6 +175,7 @@ pub(crate) async fn add_partitions(
         (request.v3_and_below_topics, request.v3_and_below_transactional_id);
     let producer =
         create_producer(request.v3_and_below_producer_id, request.v3_and_below_producer_epoch);
+    session.count_request(client, producer);
     let mut resolutions = Vec::new();
     let addition = async {
         let key = authorize_key(&client.access, &client.principal, &transactional_id).await?;
@@ -185,6 +197,7 @@ pub(crate) async fn add_partitions(
     let shared_code = get_error_code(&addition.await, version >= FIRST_FENCED_VERSION);
     if shared_code != 0 {
         session.additions.get_or_insert_default().has_failure = true;
+        record_checkpoint(client, producer, Instant::now());
     }
     let mut resolutions = resolutions.iter();
     let results = topics.into_iter().map(|topic| {
@@ -225,11 +238,13 @@ pub(crate) async fn add_group(
     version: i16,
     request: AddOffsetsToTxnRequest,
 ) -> AddOffsetsToTxnResponse {
+    let producer = create_producer(request.producer_id, request.producer_epoch);
+    session.count_request(client, producer);
+    record_checkpoint(client, producer, Instant::now());
     let addition = async {
         let key =
             authorize_key(&client.access, &client.principal, &request.transactional_id).await?;
         let group = authorize_group(&client.access, &client.principal, &request.group_id).await?;
-        let producer = create_producer(request.producer_id, request.producer_epoch);
         let class = get_class(&key);
         register_participants(
             client,
@@ -258,6 +273,8 @@ pub(crate) async fn end_transaction(
 ) -> EndTxnResponse {
     session.expected_offsets = None;
     let producer = create_producer(request.producer_id, request.producer_epoch);
+    session.count_request(client, producer);
+    record_checkpoint(client, producer, Instant::now());
     let outcome = if request.committed { Outcome::Committed } else { Outcome::Aborted };
     let target = match version {
         FIRST_EPOCH_PER_TRANSACTION_VERSION.. => EndTarget::Epoch,

@@ -82,6 +82,8 @@ define_requests! {
         GetMetadataAge { slot: crate::MetadataSlot } -> Duration = 187;
         /// It needs [`forklog_core::Feature::TransactionGuards`].
         GetProducerEventAge { key: crate::ProducerKey, event: crate::ProducerEvent } -> Duration = 188;
+        /// It needs [`forklog_core::Feature::TransactionGuards`].
+        CountCoordinatorLookups { key: crate::LookupKey, max_age: Duration } -> u64 = 189;
         /// It needs [`forklog_core::Feature::NodeHealth`].
         GetNodeHealth -> super::NodeHealth = 100;
         /// It needs [`forklog_core::Feature::AnnouncedSplits`].

@@ -121,6 +121,7 @@ impl Services {
             | Request::GetProcessTime(_)
             | Request::GetMetadataAge(_)
             | Request::GetProducerEventAge(_)
+            | Request::CountCoordinatorLookups(_)
             | Request::GetNodeHealth(_)
             | Request::GetThroughput(_)
             | Request::GetTraffic(_)

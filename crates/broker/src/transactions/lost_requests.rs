@@ -1,0 +1,72 @@
+//! Detects a request of kafkajs that was lost with a connection to the coordinator.
+//!
+//! kafkajs looks up its coordinator before each request. After an idle close or a `disconnect`, the new
+//! connection therefore carries a request for each lookup since the previous one's last checkpoint.
+
+use forklog_cluster::{ClientRoutes, LookupKey, ProducerEvent, TrafficClass};
+use forklog_core::shard::{ProducerEpoch, Transaction};
+use tokio::time::Instant;
+
+use super::omitted_batches::create_producer_key;
+use crate::client::Client;
+
+const KAFKAJS_FIND_COORDINATOR_VERSION: i16 = 2;
+
+fn create_lookup_key(client: &Client, transactional_id: &str) -> LookupKey {
+    LookupKey::new(client.principal.is_agent(), client.principal.key, transactional_id)
+}
+
+/// Call it before a FindCoordinator response that names the coordinator of `transactional_id`.
+pub(crate) fn record_lookup(client: &Client, version: i16, transactional_id: &str) {
+    if version == KAFKAJS_FIND_COORDINATOR_VERSION && client.profile.may_be_kafkajs() {
+        client
+            .access
+            .cluster
+            .record_coordinator_lookup(create_lookup_key(client, transactional_id));
+    }
+}
+
+/// Call it for each request but a successful AddPartitionsToTxn, whose response can be the lost one.
+pub(super) fn record_checkpoint(client: &Client, producer: ProducerEpoch, time: Instant) {
+    if client.profile.may_be_kafkajs() {
+        let key = create_producer_key(client, producer);
+        client.access.cluster.record_producer_event(key, ProducerEvent::Checkpoint, time);
+    }
+}
+
+/// Counts a connection's requests since it last ended a transaction.
+#[derive(Default)]
+pub(super) struct RequestCounter {
+    request_count: u64,
+    /// The first request's producer and its last checkpoint, if that precedes the connection.
+    checkpoint: Option<(ProducerEpoch, Instant)>,
+}
+
+impl RequestCounter {
+    /// Call it before [`record_checkpoint`].
+    pub fn count_request(&mut self, client: &Client, producer: ProducerEpoch) {
+        if self.request_count == 0 {
+            let key = create_producer_key(client, producer);
+            let time =
+                client.access.cluster.find_producer_event_time(key, ProducerEvent::Checkpoint);
+            self.checkpoint =
+                time.filter(|&time| time < client.accept_time).map(|time| (producer, time));
+        }
+        self.request_count += 1;
+    }
+
+    /// Returns the instant of the checkpoint if a later lookup has no request on this connection.
+    pub async fn find_lost_request(
+        &self,
+        client: &Client,
+        (routes, class): (&ClientRoutes, TrafficClass),
+        transaction: &Transaction,
+    ) -> Option<Instant> {
+        let (_, time) =
+            self.checkpoint.filter(|(producer, _)| *producer == transaction.get_producer())?;
+        let key = create_lookup_key(client, &transaction.key.transactional_id);
+        let lookup_count =
+            client.access.cluster.count_coordinator_lookups((routes, class), key, time).await;
+        (lookup_count > self.request_count).then_some(time)
+    }
+}
