@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A kafkajs commit to one partition is refused without a fault, after a pause in its transaction.
+"""A kafkajs commit to several partitions is refused without a fault, after a pause.
 
-The pause exceeds `connection_idle_timeout_ms`, so the coordinator closes its connection. Both that
+The pause exceeds `connection_idle_timeout_ms`, so the leaders close their connections. Both that
 setting and `metadataMaxAge` are scaled down. --control: the pause is below the idle timeout.
 """
 
@@ -18,7 +18,8 @@ def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     cluster.create_topic("orders", 3)
     cluster.wait_until_healthy()
     time.sleep(3)
-    send, results = format_send("orders", [{"key": "key", "value": "order"}]), []
+    messages = [{"value": "order", "partition": index} for index in range(3)]
+    send, results = format_send("orders", messages), []
     for index in range(3):
         run_steps = start_kafkajs(cluster.bootstrap_servers, f"billing-{index}")
         assert run_steps("begin()", send) == ["ok"] * 2

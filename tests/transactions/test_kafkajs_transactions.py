@@ -50,6 +50,8 @@ async function runSteps() {
 runSteps();
 """
 
+EXPIRE_METADATA = "Promise.resolve(Date.now = ((now) => () => now() + 301000)(Date.now))"
+
 RunSteps = Callable[..., list[str]]
 
 pytestmark = pytest.mark.skipif(
@@ -419,8 +421,16 @@ class TestIdleClose:
         steps = ["begin()", format_keyed_send("order", range(3)), "transaction.commit()"]
         assert run_steps(*steps) == ["ok"] * 3
         wait_until(lambda: not proxy.links, "the idle closes")
-        expire_metadata = "Promise.resolve(Date.now = ((now) => () => now() + 301000)(Date.now))"
-        assert run_steps(expire_metadata, *steps) == ["ok"] * 4
+        assert run_steps(EXPIRE_METADATA, *steps) == ["ok"] * 4
+
+    def test_pause_in_a_transaction_fails_no_commit_to_one_partition(
+        self, cluster: Cluster, name: str, run_steps: RunSteps
+    ) -> None:
+        cluster.create_topic(name, 3)
+        cluster.wait_until_healthy()
+        send = format_keyed_send("order", [0])
+        steps = ["begin()", send, format_pause(9000), EXPIRE_METADATA, send, "transaction.commit()"]
+        assert run_steps(*steps) == ["ok"] * len(steps)
 
 
 class TestHandover:
@@ -504,8 +514,7 @@ class TestHandover:
 
     def test_expired_metadata_fails_no_commit(self, run_steps: RunSteps) -> None:
         """The nodes get the requests of a retry after a half-open connection."""
-        advance_clock = "Promise.resolve(Date.now = ((now) => () => now() + 301000)(Date.now))"
-        steps = ["begin()", format_keyed_send("first", range(4)), "send('second')", advance_clock]
+        steps = ["begin()", format_keyed_send("first", range(4)), "send('second')", EXPIRE_METADATA]
         steps += ["send('second')", "transaction.commit()"]
         assert run_steps(*steps) == ["ok"] * len(steps)
 
@@ -569,13 +578,13 @@ class TestHandover:
         """The send's other addition races the retry, so a record can be omitted or repeated."""
         lookups: queue.SimpleQueue[None] = queue.SimpleQueue()
         lookups.put(None)
-        has_reconnected = threading.Event()
+        has_read_metadata = threading.Event()
 
         def delay_later_lookups(_: Link, request: bytes) -> bytes:
             try:
                 lookups.get_nowait()
             except queue.Empty:
-                has_reconnected.wait(TIMEOUT_S)
+                has_read_metadata.wait(TIMEOUT_S)
             return request
 
         def lose_addition(link: Link, request: bytes) -> bytes | None:
@@ -584,7 +593,7 @@ class TestHandover:
             return request if is_response_lost else link.close()
 
         def release_lookups(_: Link, request: bytes) -> bytes:
-            has_reconnected.set()
+            has_read_metadata.set()
             return request
 
         send = format_keyed_send("order", range(2))

@@ -3,7 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use forklog_access::{LogAccess, Permission, Principal, check_reference};
 use forklog_cluster::protocol::TopicKey;
@@ -47,6 +47,9 @@ pub(crate) struct Client {
     /// An administrator has asked for its own new password, so only [`Self::check_principal`] ends the
     /// connection after a change of the user.
     pub has_own_password_reset: Arc<AtomicBool>,
+    /// Not 0 while the connection has added to an open transaction of kafkajs, whose commit can be refused
+    /// on another connection.
+    pub min_idle_timeout_ms: Arc<AtomicU64>,
 }
 
 impl Client {
@@ -67,6 +70,7 @@ impl Client {
             peer_clock_readings: Arc::default(),
             late_refusal_flag: Arc::default(),
             has_own_password_reset: Arc::default(),
+            min_idle_timeout_ms: Arc::default(),
             broker,
             access,
         }

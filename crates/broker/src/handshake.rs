@@ -76,7 +76,13 @@ impl Handshake<'_> {
             self.client.handshake_index =
                 Some(self.reader.origin_tracker.get_origin().catalog_index);
             let has_own_password_reset = self.client.has_own_password_reset.clone();
-            let stream = slot.guard_stream(&self.client.principal, has_own_password_reset, stream);
+            let min_idle_timeout_ms = self.client.min_idle_timeout_ms.clone();
+            let stream = slot.guard_stream(
+                &self.client.principal,
+                has_own_password_reset,
+                min_idle_timeout_ms,
+                stream,
+            );
             Ok((stream, first_request))
         };
         timeout(time_limit, handshake).await?

@@ -1,4 +1,4 @@
-# kafkajs loses or repeats committed records after a close at its first addition (open)
+# kafkajs loses or repeats committed records after a close at its first addition
 
 **Found by** a model-written tester: `kafkajs_first_addition_lost`. The loss had been [suspected](kafkajs-retry-loses-records.md). Release 0.4 has it too.
 
@@ -16,6 +16,20 @@ The topic with one partition had repeated records too.
 **Cause.** The new connection carries all successful additions, so `find_additions` in `broker/src/transactions/omitted_batches.rs` takes it for uninterrupted. The retry's Metadata request precedes the first addition.
 The send's other request waits one backoff for its coordinator, and races the retry. If it wins, the retry omits a record. Otherwise both are sent.
 
-**Fix to try.** None was attempted. The coordinator could record the close of a connection that carried the producer's InitProducerId or last EndTxn, except its own idle closes, and count Metadata requests from then on.
+**Rejected,** by reasoning: counting Metadata requests from the close of the previous connection. `disconnect` and `connect` between two transactions leave the same close and request, so fault-free commits would be refused.
 
-**Test.** The script is an expected failure in `tests/known_bugs`.
+**Fix.** kafkajs sends FindCoordinator before each request to its coordinator. Each node keeps the recent lookups (`cluster/src/lookup_history.rs`), and the coordinator the instant of the producer's last request
+that is no successful AddPartitionsToTxn. If that precedes the commit's connection, the nodes count the lookups since then. More lookups than requests on the connection show a lost request or response, and refuse the commit.
+The count is a lower bound, so an idle close or a `disconnect` refuses nothing.
+
+**Measured.** MEASUREMENTS
+
+**What remains,** by reasoning. The count misses a lookup on a node that cannot be asked, has restarted, or has answered 65,536 later ones. It also misses one that follows the previous request by less than the latency of the call between the nodes,
+plus 0.1% of the time until the commit. A coordinator that has moved, restarted or evicted the producer since that request counts nothing.
+
+**Tests.** `test_lost_first_addition_fails_the_commit` in `tests/transactions/test_kafkajs_transactions.py`, whose four cases commit without the fix.
+`test_reconnection_between_transactions_fails_no_commit` and `test_idle_close_between_transactions_fails_no_commit` guard against needless refusals.
+
+**Cost.** A whole transaction is refused too after a lost first addition, unless its producer writes only to one topic with one partition. By reasoning, so is the first one on a new connection to a coordinator that has moved away and back without a restart, if the producer ran meanwhile.
+The first commit on a new connection calls all nodes.
+A node keeps up to 3 MiB of lookups. Protocol 7 has one more request, `CountCoordinatorLookups`.

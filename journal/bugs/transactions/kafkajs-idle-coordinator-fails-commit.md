@@ -1,4 +1,4 @@
-# An idle close of the coordinator's connection fails kafkajs's commit (open)
+# An idle close of the coordinator's connection fails kafkajs's commit (partly fixed)
 
 **Found by** a model-written tester: `kafkajs_idle_coordinator_fails_commit`. It is a cost of [the check for a lost second addition](kafkajs-second-addition-lost.md): `91245406` accepts the commit. Release 0.4 refuses it too.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The node closes the idle connection to the coordinator, and the next send reads expired Metadata. Those are the signs of a lost addition and its retry.
 
-**Fix to try.** None was attempted. A node could keep a connection whose additions belong to an open transaction.
+**Fix.** From a successful addition until EndTxn, the idle timeout of a connection that can be kafkajs's is at least the longest transaction timeout, one hour.
 
-**Test.** The script is an expected failure in `tests/known_bugs`.
+**Not fixed: several partitions.** The leaders close their idle connections too, which counts as a failed send. A leader's connection sees no end of the transaction, so each one would have to stay for an hour. That was not attempted.
+
+**Tests.** `test_pause_in_a_transaction_fails_no_commit_to_one_partition` in `tests/transactions/test_kafkajs_transactions.py`. The script now writes three partitions, and is an expected failure in `tests/known_bugs`.
+
+**Cost.** The connection of an abandoned transaction stays for an hour instead of 10 minutes.

@@ -30,12 +30,11 @@ Other clients connect after their addition. So a connection counts only with Pro
 **What remains,** by reasoning and without a test.
 
 - After a request's timeout, kafkajs keeps the connection and reads no Metadata.
-- A transaction's first addition is lost, and the others reach the coordinator on a new connection.
 - A leader has moved before InitProducerId, and the former one leaves no trace: it has left the cluster, or it is reachable at the commit but has never received the batch.
 - That node is still lost, and the transaction adds a further topic after the retry. It is missed if the producer then had more topics than the transaction, or at least three.
 - A node or proxy that accepts a connection later than a whole addition takes looks like a reconnection. With a Metadata request in that transaction, a whole commit is refused.
 
-A model-written tester then showed losses after [a lost second addition](kafkajs-second-addition-lost.md) and [a half-open connection](kafkajs-half-open-connection.md), and [a refusal without a fault](kafkajs-commit-refused-after-recreation.md).
+A model-written tester then showed losses after [a lost first addition](kafkajs-first-addition-lost.md), [a lost second addition](kafkajs-second-addition-lost.md) and [a half-open connection](kafkajs-half-open-connection.md), and [a refusal without a fault](kafkajs-commit-refused-after-recreation.md).
 
 **Tests.** In `tests/transactions/test_kafkajs_transactions.py`: `test_lost_request_of_a_send_without_keys_loses_no_record`, `test_lost_request_after_added_partitions_loses_no_record` and
 the two `test_metadata_from_*`. `test_metadata_for_a_second_topic_fails_no_commit` and `test_new_producer_commits_to_two_topics_while_a_node_is_down` guard against needless refusals.

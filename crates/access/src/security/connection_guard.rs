@@ -53,9 +53,11 @@ pub(crate) async fn watch_connections(
         last_idle_check = now;
         connections.retain_mut(|(connection, active_time)| {
             let Some(state) = connection.upgrade() else { return false };
+            let min_timeout =
+                Duration::from_millis(state.min_idle_timeout_ms.load(Ordering::Relaxed));
             if state.was_active.swap(false, Ordering::Relaxed) {
                 *active_time = now;
-            } else if now - *active_time >= idle_timeout {
+            } else if now - *active_time >= idle_timeout.max(min_timeout) {
                 state.close_connection("the connection was idle for connection_idle_timeout_ms");
             }
             true

@@ -20,16 +20,23 @@ pub(crate) struct ConnectionState {
     pub(crate) was_active: AtomicBool,
     /// See [`ConnectionSlot::guard_stream`](crate::ConnectionSlot::guard_stream).
     pub(crate) has_own_password_reset: Arc<AtomicBool>,
+    /// See [`ConnectionSlot::guard_stream`](crate::ConnectionSlot::guard_stream).
+    pub(crate) min_idle_timeout_ms: Arc<AtomicU64>,
 }
 
 impl ConnectionState {
-    pub fn new(principal: &Principal, has_own_password_reset: Arc<AtomicBool>) -> Arc<Self> {
+    pub fn new(
+        principal: &Principal,
+        has_own_password_reset: Arc<AtomicBool>,
+        min_idle_timeout_ms: Arc<AtomicU64>,
+    ) -> Arc<Self> {
         Arc::new(ConnectionState {
             identity: principal.identity.clone(),
             close_reason: OnceLock::new(),
             waker: AtomicWaker::new(),
             was_active: AtomicBool::new(true),
             has_own_password_reset,
+            min_idle_timeout_ms,
         })
     }
 

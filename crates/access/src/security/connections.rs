@@ -154,14 +154,16 @@ impl ConnectionSlot {
 
     /// Returns `stream`, which fails once it is idle or the credential of `principal` has ended.
     /// Once `has_own_password_reset` is set, the stream outlives the credential, so that it delivers
-    /// the new one. The caller must refuse the next request.
+    /// the new one. The caller must refuse the next request. `min_idle_timeout_ms` can extend
+    /// `connection_idle_timeout_ms`.
     pub fn guard_stream(
         self,
         principal: &Principal,
         has_own_password_reset: Arc<AtomicBool>,
+        min_idle_timeout_ms: Arc<AtomicU64>,
         stream: Box<dyn Stream>,
     ) -> Box<dyn Stream> {
-        let state = ConnectionState::new(principal, has_own_password_reset);
+        let state = ConnectionState::new(principal, has_own_password_reset, min_idle_timeout_ms);
         let table = &self.security.connections;
         let _ = table.all_connections.send(Arc::downgrade(&state));
         if let Some(branch) = principal.get_branch() {

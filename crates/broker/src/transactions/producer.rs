@@ -1,6 +1,7 @@
 //! A producer's requests to its coordinator: InitProducerId, AddPartitionsToTxn, AddOffsetsToTxn and EndTxn.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use forklog_access::{LogAccess, OriginTracker, Permission, Principal};
 use forklog_cluster::{RequestError, Result};
@@ -140,6 +141,9 @@ async fn register_participants(
         let id = TransactionId { producer_id: producer.producer_id, number };
         if let Some(participants) = tracked {
             session.additions.get_or_insert_default().record_addition(id, participants);
+        }
+        if client.profile.may_be_kafkajs() {
+            client.min_idle_timeout_ms.store(MAX_TIMEOUT_MS as u64, Ordering::Relaxed);
         }
     }
     Ok(())
@@ -303,6 +307,7 @@ pub(crate) async fn end_transaction(
         Ok(result?.producer)
     };
     let result = decision.await;
+    client.min_idle_timeout_ms.store(0, Ordering::Relaxed);
     if let Some(history) = session.additions.as_mut().filter(|_| result.is_ok()) {
         history.record_end(producer);
     }
