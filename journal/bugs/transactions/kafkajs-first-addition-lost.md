@@ -22,7 +22,7 @@ The send's other request waits one backoff for its coordinator, and races the re
 that is no successful AddPartitionsToTxn. If that precedes the commit's connection, the nodes count the lookups since then. More lookups than requests on the connection show a lost request or response, and refuse the commit.
 The count is a lower bound, so an idle close or a `disconnect` refuses nothing.
 
-**Measured.** MEASUREMENTS
+**Measured.** The script's 60 commits are all refused, with and without the delay. 350 fault-free transactions, each on new connections, had no refusal.
 
 **What remains,** by reasoning. The count misses a lookup on a node that cannot be asked, has restarted, or has answered 65,536 later ones. It also misses one that follows the previous request by less than the latency of the call between the nodes,
 plus 0.1% of the time until the commit. A coordinator that has moved, restarted or evicted the producer since that request counts nothing.
