@@ -1,6 +1,7 @@
 """Transactions of kafkajs, which never repeats EndTxn, and partitions each retry again."""
 
 import contextlib
+import itertools
 import json
 import queue
 import signal
@@ -576,31 +577,23 @@ class TestHandover:
         is_response_lost: bool,
     ) -> None:
         """The send's other addition races the retry, so a record can be omitted or repeated."""
-        lookups: queue.SimpleQueue[None] = queue.SimpleQueue()
-        lookups.put(None)
-        has_read_metadata = threading.Event()
+        lookup_indexes = itertools.count()
 
-        def delay_later_lookups(_: Link, request: bytes) -> bytes:
-            try:
-                lookups.get_nowait()
-            except queue.Empty:
-                has_read_metadata.wait(TIMEOUT_S)
+        def delay_second_lookup(_: Link, request: bytes) -> bytes:
+            # The other addition then misses the connection. The commit is refused in either order.
+            if next(lookup_indexes) == 1:
+                time.sleep(0.2)
             return request
 
         def lose_addition(link: Link, request: bytes) -> bytes | None:
-            proxy.hooks = {METADATA: release_lookups}
-            proxy.lossy_links = [link]
+            proxy.hooks, proxy.lossy_links = {}, [link]
             return request if is_response_lost else link.close()
-
-        def release_lookups(_: Link, request: bytes) -> bytes:
-            has_read_metadata.set()
-            return request
 
         send = format_keyed_send("order", range(2))
         steps = ["begin()", send, "transaction.commit()"] * has_earlier_commit
         # The lookups of the next send must not be within a call's latency of the last request.
         assert set(run_steps(*steps, "begin()", format_pause(1000))) == {"ok"}
-        proxy.hooks = {FIND_COORDINATOR: delay_later_lookups, ADD_PARTITIONS_TO_TXN: lose_addition}
+        proxy.hooks = {FIND_COORDINATOR: delay_second_lookup, ADD_PARTITIONS_TO_TXN: lose_addition}
         assert run_steps(send, "transaction.commit()") == ["ok", "INVALID_TXN_STATE"]
 
     def test_reconnection_between_transactions_fails_no_commit(
