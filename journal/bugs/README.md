@@ -627,8 +627,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [kafkajs commits without the record of a lost second addition](transactions/kafkajs-second-addition-lost.md)
 - [A replay node's join failed kafkajs's commits on forks for 5 minutes](transactions/kafkajs-commit-refused-after-replay-join.md)
 - [kafka-python 2 was taken for kafkajs](transactions/kafka-python-2-taken-for-kafkajs.md)
-- [kafkajs loses or repeats committed records after a close at its first addition (open)](transactions/kafkajs-first-addition-lost.md)
-- [An idle close of the coordinator's connection fails kafkajs's commit (open)](transactions/kafkajs-idle-coordinator-fails-commit.md)
+- [kafkajs loses or repeats committed records after a close at its first addition](transactions/kafkajs-first-addition-lost.md)
+- [An idle close of the coordinator's connection fails kafkajs's commit (partly fixed)](transactions/kafkajs-idle-coordinator-fails-commit.md)
 - [A producer from release 0.4 committed a transaction whose start a recovery had lost](transactions/upgraded-producer-commits-lost-transaction.md)
 
 ## State of the bugs of release 0.4.0
@@ -641,7 +641,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 220 | 163 | 39 | 15 | 3 |
+| [Later finds](#later-finds) | 220 | 163 | 41 | 13 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -792,9 +792,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `small_response_keeps_whole_requests` | Open: no fix was built | [unsent-batches-keep-entries](resources/unsent-batches-keep-entries.md) | [Expected failure](../../tests/known_bugs/small_response_keeps_whole_requests.py) |  |
 | A commit that waits for a forced recovery succeeds without a lost record | Open: no fix was attempted | [pending-commit-succeeds-after-recovery](restores/pending-commit-succeeds-after-recovery.md) | `test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records` |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
-| `kafkajs_first_addition_lost` | Open: no fix was attempted | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | Its script, an expected failure |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and a tester found that its proof covers only checks at the commit | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
-| `kafkajs_idle_coordinator_fails_commit` | Open: no fix was attempted | [kafkajs-idle-coordinator-fails-commit](transactions/kafkajs-idle-coordinator-fails-commit.md) | [Expected failure](../../tests/known_bugs/kafkajs_idle_coordinator_fails_commit.py) |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
 | A restart of its coordinator fails the transaction of kafka-python with an old `api_version` | Open: a regression since 0.4 | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_unrecognized_kafka_python_commits_after_a_restart` |  |
@@ -827,8 +825,10 @@ The audit, also model-written, read the manual, the tests and the code.
 | `kafka_python_2_taken_for_kafkajs` | Partly fixed: a regression since 0.4; only with the default `client_id` | [kafka-python-2-taken-for-kafkajs](transactions/kafka-python-2-taken-for-kafkajs.md) | `test_client_id_identifies_kafka_python_without_api_versions` | None |
 | A replay node's join fails kafkajs's commits on forks for 5 minutes | Partly fixed: not while another replay node does not serve, or for a join during the transaction, which have no test | [kafkajs-commit-refused-after-replay-join](transactions/kafkajs-commit-refused-after-replay-join.md) | `test_metadata_of_another_producer_fails_no_commit` | None |
 | `kafkajs_commits_without_moved_partition` | Partly fixed: not in some transactions with a second send | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md), [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit |
+| `kafkajs_first_addition_lost` | Partly fixed: by reasoning, not if the lookup's node or the coordinator has lost its memory, or for a lookup right after the previous request | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | `test_lost_first_addition_fails_the_commit` | The first commit on a new connection calls all nodes, and a harmless retry fails its transaction; up to 3 MiB for each node |
+| `kafkajs_idle_coordinator_fails_commit` | Partly fixed: only for a transaction of one partition | [kafkajs-idle-coordinator-fails-commit](transactions/kafkajs-idle-coordinator-fails-commit.md) | [Expected failure](../../tests/known_bugs/kafkajs_idle_coordinator_fails_commit.py), `test_pause_in_a_transaction_fails_no_commit_to_one_partition` | The connection of an abandoned transaction stays for an hour |
 | kafkajs can commit a delayed batch of an aborted transaction, since the fix of its aborts | Partly fixed: not after an ignored failure of `send`, or a timeout; the only known fix ends the producer at each abort | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_delayed_batch_does_not_commit_after_a_retry_in_another_partition` | A harmless retry fails its transaction |
-| kafkajs committed without records of an unkeyed send after a lost request | Partly fixed: not after a lost first addition or a half-open connection, nor by reasoning after a timeout | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_of_a_send_without_keys_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
+| kafkajs committed without records of an unkeyed send after a lost request | Partly fixed: not after a half-open connection, nor by reasoning after a timeout | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_of_a_send_without_keys_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
 | `kafkajs_keyed_retry_after_added_partitions` | Partly fixed: by reasoning, not after a retry that leaves no trace | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_lost_request_after_added_partitions_loses_no_record` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
 | `kafkajs_metadata_from_connect_hides_batch` | Partly fixed: by reasoning, not if the former leader leaves no trace of the retry | [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_metadata_from_the_connection_hides_no_batch_of_a_lost_node`, `test_metadata_from_before_the_first_transaction_hides_no_batch` | Each commit of several partitions calls all nodes, and a harmless retry fails its transaction |
 | `kafkajs_second_send_hides_omitted_batch` | Partly fixed: by reasoning, not if a leader's move precedes InitProducerId and leaves no trace | [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_second_send_hides_no_omitted_batch` | A whole transaction is refused after its coordinator's move, or a retry at a new leader |
