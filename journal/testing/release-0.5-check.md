@@ -33,6 +33,7 @@ the changes to truncated offsets and lost transactions (`2e4c1e98`), the repaire
 - In the operators' runs: clients other than librdkafka, and old nodes after `claim-objects`.
 - sarama after a restore. Its commits were imitated with librdkafka.
 - The positions of forks across a restore (`5580e15b`): no tester tried that change. Its author ran a replay node and a later split once each, and did not run edited, promoted or stopped forks, branches, sarama or kafkajs.
+- kafkajs's lost first addition and its idle coordinator: no tester had tried those fixes when this was written.
 - Without their fixes: `commit_sent_after_the_election_is_not_refused_as_late`, the two unit tests of a sole member's generations, and the two scenarios of `max_split_tails`.
 - Two changes that a repeated split needs have no test: the map without announcements, and a running child's repeated `FinishSplit`.
 - Several [tests of the links' fixes](../bugs/testing/link-tests-on-release-0.4.md) were never seen to fail.
