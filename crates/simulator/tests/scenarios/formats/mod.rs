@@ -6,6 +6,7 @@ mod archive;
 mod content;
 mod groups;
 mod protocol_6;
+mod protocol_7;
 
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -96,6 +97,7 @@ fn write_current_archive(has_store: bool) {
             expected["producers"][prefix] = json!((producer.producer_id, producer.producer_epoch));
             let data_set = DataSet { scenario, prefix };
             members.push(data_set.write_content(producer).await?);
+            data_set.write_protocol_7_content().await?;
             data_set.write_protocol_6_content(shard_id).await?;
             sleep(delay).await;
             data_set.append_last_batch().await?;
@@ -172,12 +174,16 @@ async fn check_archive(scenario: &Scenario, files: &Files) -> Result<()> {
             .push((DataSet { scenario, prefix }, ProducerIdentity { producer_id, producer_epoch }));
     }
     let has_protocol_6_content = expected["protocol_version"].as_u64() >= Some(6);
+    let has_protocol_7_content = expected["protocol_version"].as_u64() >= Some(7);
     let check_content = async || {
         check_fields(&describe_cluster(scenario).await?, &expected["cluster"], "cluster");
         for (data_set, producer) in &data_sets {
             data_set.check_content(*producer).await.context(data_set.prefix)?;
             if has_protocol_6_content {
                 data_set.check_protocol_6_content().await.context(data_set.prefix)?;
+            }
+            if has_protocol_7_content {
+                data_set.check_protocol_7_content().await.context(data_set.prefix)?;
             }
         }
         anyhow::Ok(())
@@ -200,6 +206,9 @@ async fn check_archive(scenario: &Scenario, files: &Files) -> Result<()> {
         data_set.check_later_appends(*producer).await.context(data_set.prefix)?;
         if has_protocol_6_content {
             data_set.check_later_protocol_6_requests().await.context(data_set.prefix)?;
+        }
+        if has_protocol_7_content {
+            data_set.check_later_protocol_7_requests().await.context(data_set.prefix)?;
         }
     }
     Ok(())
