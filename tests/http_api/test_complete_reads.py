@@ -5,7 +5,10 @@ import http.client
 import json
 import subprocess
 import threading
+import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -278,3 +281,56 @@ def test_search_and_query_of_all_partitions_need_no_controller(tmp_path: Path) -
         search = api.send_request("GET", f"/v1/topics/{topic}/search", key="k")
         query = send_query(api, f"SELECT count(*) FROM {topic}")
         assert (search.status, query.status) == (200, 200), (search.body, query.body)
+
+
+def test_stream_fails_if_a_pass_ends_during_its_first_page(tmp_path: Path) -> None:
+    """One transaction replaces the range's first and last record, so a complete stream that has
+    the first one must have the last. Other low-priority reads slow its page."""
+    names, is_done = [f"state-{index}" for index in range(32)], threading.Event()
+
+    def read_pages() -> None:
+        query = {"max_value_bytes": 1, "max_bytes": 65_536, "low_priority": "true"}
+        while not is_done.is_set():
+            with suppress(OSError), api.open_response("GET", load_path, **query) as page:
+                page.read()
+
+    def read_keys(name: str) -> list[str]:
+        """Returns no key if the stream has failed."""
+        path = f"{get_records_path(name)}/stream"
+        with (
+            suppress(http.client.IncompleteRead, TimeoutError),
+            api.open_response("GET", path, end_offset=5, low_priority="true") as stream,
+        ):
+            if stream.status == 200:
+                return [json.loads(line)["key"] for line in stream.read().splitlines()]
+        return []
+
+    def read_keys_during_commit(name: str) -> list[str]:
+        producer = start_producer(cluster, name)
+        producer.begin_transaction()
+        for key in ("first", "last"):
+            producer.produce(name, "later", key)
+        assert producer.flush(TIMEOUT_S) == 0
+        time.sleep(1.5)
+        commit = threading.Timer(0.1, producer.commit_transaction, [TIMEOUT_S])
+        commit.start()
+        keys = read_keys(name)
+        commit.join()
+        return keys
+
+    with run_cluster(tmp_path, node_count=1) as cluster, ThreadPoolExecutor(164) as executor:
+        api, load_path = cluster.open_http(1), get_records_path("load")
+        for name in ["load", *names]:
+            cluster.create_topic(name, 1, *COMPACTION_CONFIGS)
+            api.append_records(name, [{"key": "first", "value": "earlier"}])
+            for index in range(100 if name == "load" else 3):
+                api.append_records(name, [{"key": str(index), "value": "x" * 400_000}])
+            api.append_records(name, [{"key": "last", "value": "earlier"}])
+        for _ in range(160):
+            executor.submit(read_pages)
+        try:
+            streams = list(executor.map(read_keys_during_commit, names))
+        finally:
+            is_done.set()
+        wait_until(lambda: read_keys(names[0]) == ["0", "1", "2"], "a stream after the pass")
+    assert [keys for keys in streams if "first" in keys and "last" not in keys] == []

@@ -18,10 +18,9 @@ A stream with `follow` and `end_offset` had no check at all.
 **Second fix.** Each stream with an end and several pages fails if the horizon afterwards exceeds both that end and the horizon of its first page.
 `consume --until-end`, `replay_records`, searches and queries always end at the partition's present end, which no earlier pass exceeds, and check without a condition. MCP has no stream.
 
-**Open: a pass during the first page.** A model-written tester's `stream_misses_pass_during_first_page` slowed that page with 160 other readers. 3 of 32 streams then lacked a key without an error, in each of two runs,
-and 4 of 32 did before the second fix. None did with 48 readers, or without `end_offset`. `read_records` queries the bounds after its scan, so the first horizon already includes that pass.
-The fix to try is to read the horizon before the first page, and to check a stream of one page too. It was not attempted.
+**Third find.** A model-written tester's `stream_misses_pass_during_first_page` slowed the first page with 160 other readers. 3 of 32 streams lacked a key, since that page reads the horizon after its scan.
+A stream with `end_offset` now reads the horizon before its first page, and a stream of one page is checked too.
 
-**Test.** `test_stream_fails_if_compaction_passes_its_requested_end`. Two of its three cases fail without the second fix.
+**Tests.** `test_stream_fails_if_compaction_passes_its_requested_end`. Two of its three cases fail without the second fix. `test_stream_fails_if_a_pass_ends_during_its_first_page` depends on a race to fail without the third.
 
-**Cost.** One more empty read at the end of such a stream. A long stream below the horizon of a topic with frequent passes can fail repeatedly; a fork or pages read it.
+**Cost.** One more empty read at the end of such a stream, and one before a stream with `end_offset`. A long stream below the horizon of a topic with frequent passes can fail repeatedly; a fork or pages read it.

@@ -122,7 +122,7 @@ pub(super) fn create_limits(
 struct PageReader {
     caller: Caller,
     request: ReadRequest,
-    /// The compaction horizon after the first page of a stream that has an end, and further pages.
+    /// The compaction horizon at the start of a stream that must check it again at its end.
     initial_horizon: Option<i64>,
     is_following: bool,
 }
@@ -161,6 +161,13 @@ impl PageReader {
             drop(wait);
             self.caller.reauthenticate().await?;
         }
+    }
+
+    /// Reads no record.
+    async fn read_compaction_horizon(&self) -> Result<i64, AdminError> {
+        let request = ReadRequest { offset: None, end_offset: Some(0), ..self.request.clone() };
+        let page = execute_admin!(self.caller, ReadRecords(request))?;
+        Ok(page.bounds.map_or(0, |bounds| bounds.compaction_horizon))
     }
 
     fn is_done(&self) -> bool {
@@ -319,6 +326,11 @@ pub(super) async fn stream_records(
     let mut reader = PageReader::new(&mut caller, request);
     // The first page comes before the status, so that a bad request gets its own.
     let first_page = caller.spawn_work(async move {
+        // A page's bounds follow its scan. Only a requested end can lie below a pass during it.
+        let earlier_horizon = match reader.request.end_offset {
+            Some(_) => reader.read_compaction_horizon().await?,
+            None => i64::MAX,
+        };
         let (page, reservation) = reader.read_page(Instant::now()).await?;
         if let Some(bounds) = &page.bounds {
             if !is_following {
@@ -326,7 +338,9 @@ pub(super) async fn stream_records(
                 reader.request.end_offset = Some(end_offset.min(bounds.end_offset));
                 reader.is_following = false;
             }
-            reader.initial_horizon = (!reader.is_done()).then_some(bounds.compaction_horizon);
+            let needs_check = !reader.is_done() || earlier_horizon < bounds.compaction_horizon;
+            reader.initial_horizon =
+                needs_check.then_some(earlier_horizon.min(bounds.compaction_horizon));
         }
         ApiResult::Ok((encode_lines((page, reservation)), reader))
     });
