@@ -132,14 +132,20 @@ def read_with_kafka_python(session: Session, name: str, starts: list[int]) -> Ro
 
 
 def read_with_http(session: Session, name: str, starts: list[int]) -> Rows:
+    """Continues beyond a page's `end_offset` if a pass has ended above it during that page."""
     rows: Rows = [[] for _ in starts]
     for partition, offset in enumerate(starts):
+        previous_horizon = 0
         while True:
             path = f"{get_records_path(name, partition)}?offset={offset}&limit=97"
             page = request_body(session, path)
             rows[partition] += map(convert_record, page["records"])
-            if (offset := page["next_offset"]) >= page["end_offset"]:
+            if (offset := page["next_offset"]) < page["end_offset"]:
+                continue
+            entry = request_body(session, f"/v1/topics/{name}")["partitions"][partition]
+            if (horizon := entry.get("compaction_horizon", 0)) <= max(offset, previous_horizon):
                 break
+            previous_horizon = horizon
     return rows
 
 

@@ -121,6 +121,17 @@ class Log:
             and indexes.get(entry.get_id(), len(self.entries)) >= seen_ends[entry.get_key()]
         ]
 
+    def list_retained_conflicts(self) -> list[str]:
+        """Those of `list_conflicts` that no later committed record lets a pass remove."""
+        assert self.parent
+        retained_ids: dict[str, set[str]] = {}
+        for entry in self.parent.entries:
+            if entry.has_outcome("committed"):
+                retained_ids.pop(entry.get_key(), None)
+            retained_ids.setdefault(entry.get_key(), set()).add(entry.get_id())
+        all_ids = set[str]().union(*retained_ids.values())
+        return [record_id for record_id in self.list_conflicts() if record_id in all_ids]
+
     def cut_entries(self, end_offset: int) -> list[Entry]:
         entries = self.entries[:end_offset]
         ended = {None, *(entry.transaction for entry in entries if entry.is_marker)}
@@ -242,7 +253,10 @@ class Sequence:
             lambda: self.session.target.send_request(path, body)
         )
         fields = {"name": fork.name, "status": status, "reply": str(reply)[:600], **body}
-        self.session.recorder.write_event("promotion", conflicts=fork.list_conflicts(), **fields)
+        # A pass can remove a conflicting record once the fork's own has overwritten it.
+        is_compacted = self.is_compacted and not fork.parent.parent
+        conflicts = fork.list_retained_conflicts() if is_compacted else fork.list_conflicts()
+        self.session.recorder.write_event("promotion", conflicts=conflicts, **fields)
         if status != 200:
             return None
         entries, fork.unpromoted_entries = fork.unpromoted_entries, []

@@ -7,6 +7,7 @@ import pytest
 
 from independent.derived_checker import check_derived_history
 from independent.derived_readers import Row, build_value, compute_amount
+from independent.derived_sequences import Entry, Log
 from independent.history import Event
 
 History = dict[str, Event]
@@ -126,3 +127,18 @@ def test_rerun_lacks_a_group_only_before_a_point_has_it(
         "point_time": point_time,
     }
     assert ("valid_creation" not in check_derived_history(list(history.values()))) == is_justified
+
+
+def test_conflict_is_optional_once_the_own_promotion_has_overwritten_it() -> None:
+    unseen, promoted, pending, later = (
+        Entry({"key": "key", "headers": [{"value": record_id}]})
+        for record_id in ("unseen", "promoted", "pending", "later")
+    )
+    topic = Log("topic", [unseen])
+    fork = Log("fork", parent=topic)
+    fork.append_entries([promoted, pending])
+    assert fork.list_retained_conflicts() == ["unseen"]
+    topic.append_entries([promoted], fork)
+    assert (fork.list_conflicts(), fork.list_retained_conflicts()) == (["unseen"], [])
+    topic.append_entries([later])
+    assert fork.list_retained_conflicts() == ["later"]
