@@ -179,7 +179,8 @@ async fn defer_large_splits(cluster: &Cluster, observation: &mut Observation) {
         if !shards[proposal.parent_id as usize].has_leader {
             return Some(proposal);
         }
-        let result = timeout(LOAD_TIMEOUT, check_split_size(cluster, proposal.parent_id)).await;
+        let result =
+            timeout(LOAD_TIMEOUT, check_split_size(cluster, proposal.parent_id, false)).await;
         let is_refused =
             matches!(result, Ok(Err(error)) if error.is(ResponseError::PolicyViolation));
         (!is_refused).then_some(proposal)

@@ -29,12 +29,16 @@ where it also stays pending, and keep it through later maps until one has it.
 **Cause.** Only records are copied ahead. The whole checkpoint is read, sent, filtered and imported after the freeze, and the last page rebuilds the shard in one `apply`.
 
 **Fix.** A shard with more than `max_split_tails` tails, 20,000 by default, is not frozen. Its leader counts them for one request, which three callers send:
-`split-shard` is refused with the count and the setting, the controller defers its proposal, and the child's leader abandons a split whose parent has passed the limit during the copies.
+`split-shard` is refused with the count and the setting, the controller defers its proposal, and the child's leader abandons a split whose parent has passed four times the limit during the copies.
 A split that a forced recovery repeats is already frozen, and is not checked. Topics' partitions do not count, since only a split reduces them.
 The default keeps the pause below 2 s. At a load average of 120 on 32 cores, moved partitions waited 0.8 s and commits 1.2 s with 19,070 tails, and 1.9 and 2.0 s with 49,582 (one run each).
 With 57,210 tails, the original script's command was refused.
 
-**Tests.** `shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped` and `split_is_abandoned_if_its_parent_gains_too_many_tails_during_the_copies`.
+**Corrected.** The first version abandoned a split at the limit itself. A model-written tester's `tails_cancel_automatic_split` showed that the controller then never repeats it, so two of six nodes led no partition.
+`freight` alone abandoned 1 and 2 of 6 splits, with about 26,000 tails. A started split now has four times the limit, which by the figures above and below pauses appends for about 3 s.
+Repeating it automatically was not built: the map does not have an abandonment's reason, and each attempt leaves an empty shard.
+
+**Tests.** `started_split_finishes_with_four_times_the_tail_limit`, `shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped` and `split_is_abandoned_if_its_parent_gains_too_many_tails_during_the_copies`.
 
 **Cost.** A setting, and a peer request behind `SplitSizeChecks`. Such a shard does not spread over new nodes until its forks are dropped, or the operator raises the setting.
 The controller's deferral is not in the status. An abandoned split still exports the whole checkpoint. The freeze itself is no faster.

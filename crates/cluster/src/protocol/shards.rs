@@ -227,7 +227,7 @@ define_requests! {
         /// Whether the shard refuses what moves to `child_id`. It needs `Feature::ReopenedSplits`.
         IsSplitFrozen { shard_id: ShardId, child_id: ShardId } -> bool = 72;
         /// See [`crate::check_split_size`].
-        CheckSplitSize { shard_id: ShardId } -> () = 73;
+        CheckSplitSize { shard_id: ShardId, is_started: bool } -> () = 73;
         /// See `Shard::find_truncation_end`. It needs `Feature::TruncationEpochs`.
         FindTruncationEnd {
             shard_id: ShardId,

@@ -70,7 +70,7 @@ pub(crate) async fn split_shard(
     }
     // The catalog explains the refusal of any other shard.
     if cluster.map.load().topology.is_shard_complete(parent_id) {
-        check_split_size(cluster, parent_id).await?;
+        check_split_size(cluster, parent_id, false).await?;
     }
     let command =
         CatalogCommand::Topology(TopologyCommand::StartSplit { parent_id, first_partition });

@@ -265,7 +265,7 @@ impl<'a> SplitDriver<'a> {
             sleep(RETRY_DELAY).await;
         }
         // Forks can have gained tails during the copies.
-        check_split_size(&self.service.cluster, parent_id).await?;
+        check_split_size(&self.service.cluster, parent_id, true).await?;
         self.check_controller().await
     }
 

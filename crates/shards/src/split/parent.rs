@@ -49,8 +49,9 @@ pub(crate) async fn export_split(service: &ShardService, request: ExportSplit) -
 /// Those of topics do not count, since only a split can reduce them.
 pub(crate) async fn check_tail_count(
     service: &ShardService,
-    CheckSplitSize { shard_id }: CheckSplitSize,
+    CheckSplitSize { shard_id, is_started }: CheckSplitSize,
 ) -> Result<()> {
+    const STARTED_SPLIT_FACTOR: u64 = 4;
     let (map, limit) = (service.cluster.map.load_full(), service.cluster.config.max_split_tails);
     let count_tails = move |ShardMachine { shard, .. }: &mut ShardMachine| {
         let owner_ids = shard.iter_owners(0).map(|(owner_id, _)| owner_id);
@@ -58,7 +59,7 @@ pub(crate) async fn check_tail_count(
         fork_ids.map(|id| shard.get_logs(id).len() as u64).sum::<u64>()
     };
     let tail_count = service.access_shard(Priority::High, shard_id, count_tails).await?;
-    if tail_count > limit {
+    if tail_count > limit.saturating_mul(if is_started { STARTED_SPLIT_FACTOR } else { 1 }) {
         return Err(RequestError::refused(format!(
             "shard {shard_id} has {tail_count} tails (written partitions of forks), and \
              max_split_tails is {limit}; its split would stop appends for too long, so drop idle \

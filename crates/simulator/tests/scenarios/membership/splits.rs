@@ -89,12 +89,15 @@ async fn write_tails(scenario: &Scenario, indexes: std::ops::Range<i32>) -> Resu
     Ok(())
 }
 
-/// Runs `test` with the topic `wide`, which has 12 written partitions for each shard, and its [`FORK`].
-fn run_with_tail_limit(shard_count: u32, test: impl AsyncFn(&Scenario) -> Result<()>) {
+/// Runs `test` with the topic `wide`, whose partitions are written, and its [`FORK`].
+fn run_with_tail_limit(
+    shard_count: u32,
+    partition_count: i32,
+    test: impl AsyncFn(&Scenario) -> Result<()>,
+) {
     let mut settings = create_settings(3, 3, shard_count);
     settings.node_config.max_split_tails = MAX_SPLIT_TAILS;
     run_scenario_with(&settings, async |scenario| {
-        let partition_count = 12 * shard_count as i32;
         scenario.client.create_topic("wide", partition_count, &[]).await?;
         for index in 0..partition_count {
             let batch = scenario.prepare_batch(0..1).await?;
@@ -107,7 +110,7 @@ fn run_with_tail_limit(shard_count: u32, test: impl AsyncFn(&Scenario) -> Result
 
 #[test]
 fn shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped() {
-    run_with_tail_limit(3, async |scenario| {
+    run_with_tail_limit(3, 36, async |scenario| {
         write_tails(scenario, 0..36).await?;
         let error = scenario.split_shard(0, 0).await.unwrap_err().to_string();
         ensure!(error.contains("max_split_tails is 5"), "{error}");
@@ -128,22 +131,38 @@ fn shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped() {
     });
 }
 
+/// Splits shard 0, whose tails rise from the limit to `tail_count` during the copies, and drops them.
+async fn split_beside_new_tails(scenario: &Scenario, tail_count: i32) -> Result<()> {
+    write_tails(scenario, 0..5).await?;
+    let (leader, [follower, _]) = scenario.get_roles().await?;
+    let (disk, directory) = (follower.host.get_disk(), follower.get_data_path("segments/1"));
+    disk.set_write_failure(directory.clone(), std::io::ErrorKind::PermissionDenied, u64::MAX);
+    let request = AdminRequest::SplitShard { shard_id: 0, first_partition: 6 };
+    leader.execute_admin(request).await?;
+    write_tails(scenario, 5..tail_count).await?;
+    disk.set_write_failure(directory, std::io::ErrorKind::PermissionDenied, 0);
+    scenario.cluster.wait_until_healthy().await?;
+    scenario.check_first_batch(&TopicPartition::new(FORK, tail_count - 1), 1, 0).await?;
+    Ok(scenario.client.delete_topic(FORK).await?)
+}
+
 #[test]
 fn split_is_abandoned_if_its_parent_gains_too_many_tails_during_the_copies() {
-    run_with_tail_limit(1, async |scenario| {
-        write_tails(scenario, 0..5).await?;
-        let (leader, [follower, _]) = scenario.get_roles().await?;
-        let (disk, directory) = (follower.host.get_disk(), follower.get_data_path("segments/1"));
-        disk.set_write_failure(directory.clone(), std::io::ErrorKind::PermissionDenied, u64::MAX);
-        let request = AdminRequest::SplitShard { shard_id: 0, first_partition: 6 };
-        leader.execute_admin(request).await?;
-        write_tails(scenario, 5..12).await?;
-        disk.set_write_failure(directory, std::io::ErrorKind::PermissionDenied, 0);
-        scenario.cluster.wait_until_healthy().await?;
-        scenario.check_first_batch(&TopicPartition::new(FORK, 11), 1, 0).await?;
+    run_with_tail_limit(1, 21, async |scenario| {
+        split_beside_new_tails(scenario, 21).await?;
         // A split that had moved those partitions could not be repeated.
-        scenario.client.delete_topic(FORK).await?;
         wait_until(TIMEOUT, async || scenario.split_shard(0, 6).await).await
+    });
+}
+
+#[test]
+fn started_split_finishes_with_four_times_the_tail_limit() {
+    run_with_tail_limit(1, 21, async |scenario| {
+        split_beside_new_tails(scenario, 20).await?;
+        sleep(COLLECTION_TIMEOUT).await;
+        let error = scenario.split_shard(0, 6).await.expect_err("the partitions have moved");
+        ensure!(!error.to_string().contains("max_split_tails"), "{error}");
+        Ok(())
     });
 }
 
