@@ -82,4 +82,6 @@ def run_test(cluster: Cluster, is_control: bool) -> Verdict:
     )
 
 
-run_scenario(run_test, memory_limit_mb=1024, move_rate_mb=1, load_window_ms=2000)
+run_scenario(
+    run_test, memory_limit_mb=1024, move_rate_mb=1, load_window_ms=2000, max_split_tails=5000
+)

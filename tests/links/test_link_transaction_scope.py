@@ -90,6 +90,29 @@ def test_continuous_fork_of_a_following_copy_is_refused_as_a_source(
         last.run_command("create", source_option, "--topics=orders,own-live,severed")
 
 
+@pytest.mark.parametrize("is_branch", [False, True])
+def test_continuous_fork_is_linked_without_access_to_its_parent(
+    cluster: Cluster, tmp_path: Path, is_branch: bool
+) -> None:
+    (directory := tmp_path / "source").mkdir()
+    with run_cluster(directory, is_secure=True, node_count=1) as source:
+        source.create_topic("orders", 1)
+        if is_branch:
+            arguments = ["branch", "create", "pilot", "--topics=orders", "--mode=continuous"]
+            config = source.run_command(*arguments)["kafka_config"]
+            name, token = "orders", f"{config['sasl.username']}:{config['sasl.password']}"
+        else:
+            source.run_command("fork", "create", "live", "--parent=orders", "--mode=continuous")
+            name = "live"
+            token = source.run_command("user", "create", "link", "--role=agent")["token"]
+            source.run_command("fork", "share", name, "--with=link")
+        (token_path := directory / "link.token").write_text(token)
+        options = [f"--source-ca-file={source.ca_file}", f"--source-token-file={token_path}"]
+        options += [f"--source={source.bootstrap_servers}", f"--topics={name}"]
+        cluster.run_command("link", "create", "copy", *options)
+        assert read_contents(cluster, name) == []
+
+
 def test_topic_that_the_source_has_dropped_refuses_no_fork_of_another(
     origin: Cluster, cluster: Cluster
 ) -> None:

@@ -1,12 +1,14 @@
 //! Creates, describes and resumes links.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use forklog_api::{
     AdminErrorKind, CopyChange, CopyState, CopyStep, FORK_MODE, FORK_PARENT, FORK_PROMOTE_ENABLE,
     FORK_STOPPED, ForkMode, Link, LinkSettings, LinkStatus, execute_admin,
 };
-use forklog_client::{Client, ClientError};
+use forklog_client::{Client, ClientError, ResponseError};
 
 use crate::Clients;
 use crate::fetch_session::check_topic_id;
@@ -34,10 +36,27 @@ async fn check_source_version(source: &Client, topic_name: &str) -> Result<()> {
 }
 
 /// A continuous fork of a linked topic does not show which of its records are of a transaction.
+/// A fork whose ancestors the link's user cannot describe is accepted.
 async fn check_followed_topic(source: &Client, topic_name: &str) -> Result<()> {
     let (mut name, continuous) = (topic_name.to_owned(), ForkMode::Continuous.to_string());
+    let mut visited_names = BTreeSet::new();
     loop {
+        // In a branch, a fork has its parent's name.
+        if !visited_names.insert(name.clone()) {
+            return Ok(());
+        }
         let configs = source.describe_configs(&name).await;
+        let is_hidden = matches!(
+            configs.as_ref().err().and_then(ClientError::get_code),
+            Some(
+                ResponseError::UnknownTopicOrPartition
+                    | ResponseError::TopicAuthorizationFailed
+                    | ResponseError::InvalidTopicException
+            )
+        );
+        if is_hidden && name != topic_name {
+            return Ok(());
+        }
         let mut configs = configs.with_context(|| format!("cannot read the configs of {name}"))?;
         let mut take_value = |key| configs.remove(key).and_then(|entry| entry.value);
         let Some(parent_name) = take_value(FORK_PARENT) else { break };

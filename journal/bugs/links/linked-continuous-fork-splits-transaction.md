@@ -9,9 +9,12 @@
 **Fix.** `link create` follows the parents of a continuous fork, and refuses it if they end at a topic that a link still writes.
 The topic's whole offsets and samples cannot be passed on, since a continuous fork has other offsets.
 
-**What remains.** Reasoned, and not reproduced: a link that release 0.4 has created is not checked. A severed or stopped fork of a copy, and any fork of a cut-over one,
+**Corrected.** A model-written tester's `link_of_continuous_fork_needs_parent` showed that the first version never ended in a continuous branch, where a fork has its parent's name.
+It also refused a shared fork whose parent is hidden. The search now ends at a repeated name, or at a parent that the user cannot describe.
+
+**What remains.** Reasoned, and not reproduced: such a fork is not checked, nor is a link that release 0.4 has created. A severed or stopped fork of a copy, and any fork of a cut-over one,
 hide their inherited transactions too, which matters until the link has copied those.
 
-**Test.** `test_continuous_fork_of_a_following_copy_is_refused_as_a_source`.
+**Tests.** `test_continuous_fork_of_a_following_copy_is_refused_as_a_source` and `test_continuous_fork_is_linked_without_access_to_its_parent`.
 
-**Cost.** Such a fork is refused even without transactions. To link any continuous fork, the link's user must be able to read its parents' configs.
+**Cost.** Such a fork is refused even without transactions.

@@ -1,4 +1,4 @@
-# Forks that exist only during the copies cancel an automatic split for good (open)
+# Forks that exist only during the copies cancel an automatic split for good (partly fixed)
 
 **Found by** a model-written tester: `tails_cancel_automatic_split`. It is a regression of [the limit on tails](split-freeze-stops-production.md). Release 0.4 has no such limit, and was not run.
 
@@ -8,6 +8,8 @@ Ordinary load suffices: under `bench --profile freight`, 1 and 2 of 6 splits wer
 
 **Cause.** The limit uses the abandonment for full disks, and `core/src/placement/growth.rs` never proposes a parent whose last split was abandoned.
 
-**Fix to try.** None was attempted. A split could store the reason for its abandonment, so that the controller repeats one for tails. The status could name deferred and abandoned splits.
+**Fix.** A started split is abandoned only at four times the limit, which `freight` did not approach.
 
-**Test.** The script is an expected failure in `tests/known_bugs`.
+**Fix to try** for the rest. A split could store the reason for its abandonment, so that the controller repeats one for tails. The status could name deferred and abandoned splits.
+
+**Test.** `started_split_finishes_with_four_times_the_tail_limit`. With a quarter of the default limit, the script is an expected failure in `tests/known_bugs`.
