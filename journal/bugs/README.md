@@ -230,7 +230,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [Short-lived topics moved replicas without end](membership/short-lived-topics-move-replicas.md)
 - [A split's freeze could stop production for long](membership/split-freeze-stops-production.md)
 - [Small segments were copied and deleted at the pace of their syncs](membership/small-segments-wait-for-syncs.md)
-- [Forks that exist only during the copies cancel an automatic split for good (open)](membership/tails-cancel-automatic-split.md)
+- [Forks that exist only during the copies cancel an automatic split for good (partly fixed)](membership/tails-cancel-automatic-split.md)
 
 ## Object store
 
@@ -602,6 +602,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [The checker demanded that a dead node's failed requests keep a fork alive](testing/checker-ignores-silence-bound.md)
 - [The harness ran `cluster init` before its nodes answered](testing/init-precedes-nodes.md)
 - [The tests of the links' fixes had not been seen to fail](testing/link-tests-on-release-0.4.md)
+- [The derived checker reported two effects of a compaction pass as violations](testing/checker-ignores-compaction-passes.md)
 
 ## Transactions
 
@@ -641,7 +642,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 220 | 163 | 41 | 13 | 3 |
+| [Later finds](#later-finds) | 222 | 167 | 41 | 11 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -783,11 +784,9 @@ The audit, also model-written, read the manual, the tests and the code.
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `tails_cancel_automatic_split` | Open: a regression of the limit on tails; no fix was attempted | [tails-cancel-automatic-split](membership/tails-cancel-automatic-split.md) | [Expected failure](../../tests/known_bugs/tails_cancel_automatic_split.py) |  |
 | A request for a producer ID beyond the limit waits for a later second | Open | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `burst_of_producers_waits_for_no_later_second` |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
-| `stream_misses_pass_during_first_page` | Open: no fix was attempted | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | None |  |
 | `pins_block_production_beside_free_nodes` | Open: no fix was attempted | [pins-block-production](resources/pins-block-production.md) | `replicas_that_a_fork_fills_move_to_larger_nodes` |  |
 | `small_response_keeps_whole_requests` | Open: no fix was built | [unsent-batches-keep-entries](resources/unsent-batches-keep-entries.md) | [Expected failure](../../tests/known_bugs/small_response_keeps_whole_requests.py) |  |
 | A commit that waits for a forced recovery succeeds without a lost record | Open: no fix was attempted | [pending-commit-succeeds-after-recovery](restores/pending-commit-succeeds-after-recovery.md) | `test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records` |  |
@@ -801,15 +800,15 @@ The audit, also model-written, read the manual, the tests and the code.
 | `chained_links_split_transaction` | Partly fixed: by reasoning, not after the middle cluster's cut-over, or for an original beside a copy that has returned | [chained-links-split-transaction](links/chained-links-split-transaction.md) | `test_branch_over_two_links_of_the_source_has_no_part_of_a_transaction`, `test_branch_over_two_sources_has_no_part_of_a_transaction` | Such a branch is refused, also if its origins are unrelated; one more entry in each shard every 2 s |
 | `cutover_hides_records_of_old_retention` | Partly fixed: the copy still deletes, and the cut-over misses that for old timestamps under a finite `retention.ms` | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention` | Such a cut-over needs `--accept-deleted-records` |
 | `link_needs_source_controller` | Partly fixed: a regression since 0.4; not for holes of compaction, or a 0.4 source | [link-needs-source-controller](links/link-needs-source-controller.md) | `test_aborted_transaction_is_copied_without_the_controller_of_the_source` | None |
-| `linked_continuous_fork_splits_transaction` | Partly fixed, by a refusal: by reasoning, not for other kinds of fork, or a link that release 0.4 has created | [linked-continuous-fork-splits-transaction](links/linked-continuous-fork-splits-transaction.md) | `test_continuous_fork_of_a_following_copy_is_refused_as_a_source` | Such a link is refused even without transactions |
+| `linked_continuous_fork_splits_transaction` | Partly fixed, by a refusal: by reasoning, not for other kinds of fork, a hidden parent, or a link that release 0.4 has created | [linked-continuous-fork-splits-transaction](links/linked-continuous-fork-splits-transaction.md) | `test_continuous_fork_of_a_following_copy_is_refused_as_a_source` | Such a link is refused even without transactions |
 | `linked_fork_lacks_keys_after_policy_change` | Partly fixed: not through a cluster of release 0.4, or for holes copied before protocol version 7 | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused`, `test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused` | A description of the topic for each fetch with holes |
 | `staged_cutover_splits_transaction` | Partly fixed: by reasoning, not in a copy of such a cluster | [staged-cutover-splits-transaction](links/staged-cutover-splits-transaction.md) | `test_branch_over_a_cut_over_link_and_a_following_one_has_whole_transactions` | Such a branch waits about 2 s, and is refused while the following link does not run |
 | `unreadable_topic_blocks_linked_forks` | Partly fixed: by reading, not for a topic that has metadata, but whose offsets cannot be listed | [unreadable-topic-blocks-forks](links/unreadable-topic-blocks-forks.md) | `test_topic_that_the_source_has_dropped_refuses_no_fork_of_another`, `test_only_forked_partitions_refuse_a_fork_of_a_continuous_fork` | One Metadata request for each sample |
+| `tails_cancel_automatic_split` | Partly fixed: a regression of the limit on tails; not above four times that limit | [tails-cancel-automatic-split](membership/tails-cancel-automatic-split.md) | [Expected failure](../../tests/known_bugs/tails_cancel_automatic_split.py), `started_split_finishes_with_four_times_the_tail_limit` | A started split can pause appends for about 3 s |
 | `narrow_fork_refused_after_trim` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork`, `test_earlier_transaction_in_an_excluded_partition_refuses_no_promotion` | 32 bytes in a descriptor, and for each such transaction |
 | `pass_invents_conflict_with_history` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
 | `pass_invents_promotion_conflict` | Partly fixed: a regression since 0.4; no record is dropped, but the fork is refused | [pass-invents-conflict](promotion/pass-invents-conflict.md) | `test_pass_makes_no_certain_conflict_of_a_record_within_another_transaction`, `test_record_within_another_transaction_refuses_no_promotion_after_a_pass` | A real conflict with such a record cannot be skipped |
 | `repeated_promotion_leaves_split_transaction` | Partly fixed: a delayed request can finish a transaction of a later promotion whose hand-written limits add up to its count | [repeated-promotion-leaves-split-transaction](promotion/repeated-promotion-leaves-split-transaction.md) | `request_with_a_count_finishes_a_transaction_and_takes_no_later_record`, `delayed_request_with_a_count_finishes_no_transaction_of_a_later_one` | None |
-| `bounded_stream_misses_compacted_key` | Partly fixed: not for a pass that ends during the first page | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | `test_stream_fails_if_compaction_passes_its_requested_end` | One more empty read |
 | Queries refused `AS MATERIALIZED`, and the name of a subquery's expression | Partly fixed: not for a name that the subquery also has in quotes | [query-refuses-valid-sqlite](reads/query-refuses-valid-sqlite.md) | [`queries.sql`](../../crates/query/tests/queries.sql), `subquery_can_use_the_name_of_its_own_unaliased_column` | A subquery's columns can be parsed twice |
 | A replay node reported erased cache entries as corrupt | Partly fixed: by reading, not after a crash inside an erasure, or for a read that overlaps one | [erased-entries-look-corrupt](replay-nodes/erased-entries-look-corrupt.md) | `erased_entries_are_not_recovered_after_a_restart` | One write of each affected table |
 | In a general overload, healthy nodes count as slow, and their leaders step down | Partly fixed: a healthy node still counted as slow in 1 of 3 runs, and a much slower node is not found. Neither has an expected failure | [overload-demotes-healthy-nodes](replication/overload-demotes-healthy-nodes.md) | `overload_makes_no_node_slow_whose_round_trips_are_like_those_of_other_saturated_links` | In an overload, a link must be slower than before to be found |
@@ -885,6 +884,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `failover_skips_topic_without_offset` | Fixed | [failover-skips-copied-records](links/failover-skips-copied-records.md) | `test_only_a_failover_starts_a_topic_that_a_group_consumes_without_an_offset` | Each round describes the source's active groups |
 | `failover_uses_trial_offset` | Fixed | [failover-uses-trial-offset](links/failover-uses-trial-offset.md) | `test_cutover_refuses_an_offset_that_only_the_target_has` | A group that runs on the copy needs `--keep-offsets` |
 | `large_group_offsets_never_copied` | Fixed | [large-offsets-never-copied](links/large-offsets-never-copied.md) | `large_offsets_are_sent_in_several_requests_of_whole_groups`, `test_group_above_64_mib_is_copied` | One group is limited to 256 MiB |
+| `link_of_continuous_fork_needs_parent` | Fixed: no release has it | [linked-continuous-fork-splits-transaction](links/linked-continuous-fork-splits-transaction.md) | `test_continuous_fork_is_linked_without_access_to_its_parent` | A fork whose parent the link's user cannot see is not checked |
 | `relinked_topics_block_forks` | Fixed | [relinked-topics-block-forks](links/relinked-topics-block-forks.md) | `test_copies_in_the_source_refuse_no_fork_of_its_original` | None |
 | `link_follows_restored_source_silently` | Fixed | [restored-source-changes-cluster-id](links/restored-source-changes-cluster-id.md) | `test_link_stops_after_its_source_is_restored_or_replaced` | A drill has its original's Kafka cluster ID |
 | A resumed link accepted later losses | Fixed | [resume-accepts-later-losses](links/resume-accepts-later-losses.md) | `test_resume_accepts_no_later_loss`, `test_resume_accepts_no_later_loss_within_a_backlog` | A copy with holes can stop again while it catches up |
@@ -937,6 +937,8 @@ The audit, also model-written, read the manual, the tests and the code.
 | `pool_terminate_hangs_after_append` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_terminates_a_worker_that_holds_the_interpreter_lock` | None |
 | `pool_worker_dies_with_its_forked_child` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | None: the handler is gone | None |
 | `daemonic_callback_append_recurses` | Fixed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_the_records_of_callbacks` | None |
+| `stream_misses_pass_during_first_page` | Fixed | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | `test_stream_fails_if_a_pass_ends_during_its_first_page` | One more empty read before a stream with `end_offset` |
+| `bounded_stream_misses_compacted_key` | Fixed | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | `test_stream_fails_if_compaction_passes_its_requested_end` | One more empty read |
 | `stream_below_horizon_loses_key` | Fixed | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | `test_stream_fails_if_compaction_passes_its_requested_end` | Such a stream fails at each pass during it |
 | `content_diff_ignores_cut_transaction` | Fixed | [content-diff-ignores-cut-transaction](reads/content-diff-ignores-cut-transaction.md) | `test_compares_a_transaction_that_the_fork_point_cuts`, `test_compares_the_records_of_a_cut_transaction_below_a_history_limit` | The diff reads the transaction's offsets. It is refused if they are deleted, and for some forks of release 0.4 |
 | `diff_after_promotion_invents_records` | Fixed | [diff-after-promotion-invents-records](reads/diff-after-promotion-invents-records.md) | `test_continuous_fork_equals_its_busy_parent_after_a_promotion` | 8 bytes in each prefix |
@@ -984,6 +986,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `manifest_keeps_dropped_partitions` | Fixed | [manifest-keeps-dropped-partitions](security/manifest-keeps-dropped-partitions.md) | `a_dropped_partition_leaves_the_objects_of_a_pinned_manifest`, `a_dropped_topic_keeps_only_the_pinned_chunks_of_a_manifest` | The pinned history of a dropped topic is copied |
 | `recovery_keeps_branch_connection` | Fixed | [recovery-keeps-branch-connection](security/recovery-keeps-branch-connection.md) | `test_recovery_closes_the_connections_of_a_branch` | None |
 | `security_files_lost_after_power_loss` | Fixed | [security-init-syncs-no-directory](security/security-init-syncs-no-directory.md) | [`test_durable_files.py`](../../tests/security/test_durable_files.py) | A few syncs |
+| The derived checker reported two effects of a compaction pass as violations | Fixed | [checker-ignores-compaction-passes](testing/checker-ignores-compaction-passes.md) | `test_conflict_is_optional_once_the_own_promotion_has_overwritten_it` | None |
 | The simulator's check of leases ignored the bound on a silent node | Fixed | [checker-ignores-silence-bound](testing/checker-ignores-silence-bound.md) | None: seeds 1300665 and 1300756 | None |
 | The simulator's workload left a topic behind | Fixed | [workload-leaves-a-topic](testing/workload-leaves-a-topic.md) | None: seed 714192 | None |
 | A service's transaction listings exceeded the memory limit | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `test_concurrent_listings_stay_within_the_memory_limit` | They run one at a time |
