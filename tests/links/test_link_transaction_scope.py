@@ -110,7 +110,7 @@ def test_continuous_fork_is_linked_without_access_to_its_parent(
         options = [f"--source-ca-file={source.ca_file}", f"--source-token-file={token_path}"]
         options += [f"--source={source.bootstrap_servers}", f"--topics={name}"]
         cluster.run_command("link", "create", "copy", *options)
-        assert read_contents(cluster, name) == []
+        assert read_contents(cluster, name) == {}
 
 
 def test_topic_that_the_source_has_dropped_refuses_no_fork_of_another(
