@@ -295,6 +295,17 @@ def test_commit_with_the_epoch_of_a_topic_dropped_after_the_restore_is_kept(tmp_
         assert fetch_group_offset(cluster).offset == 5
 
 
+@KNOWN_ISSUE
+def test_commit_to_a_fork_with_the_epoch_of_its_restored_parent_is_kept(tmp_path: Path) -> None:
+    """The fork's ID follows its parent's, so its earlier epoch equals the parent's raised one."""
+    with run_backed_up_cluster(tmp_path, group_offset=1) as cluster:
+        restore_backup(cluster, tmp_path)
+        epoch = fetch_group_offset(cluster).leader_epoch
+        append_values(cluster, "trial", "new", 3)
+        commit_group_offset(cluster, 3, epoch, "trial")
+        assert fetch_group_offset(cluster, "trial").offset == 3
+
+
 @pytest.mark.parametrize("fetches_offset_again", [True, pytest.param(False, marks=KNOWN_ISSUE)])
 def test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record(
     tmp_path: Path, fetches_offset_again: bool
