@@ -749,7 +749,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction`, `test_addition_is_late_after_its_coordinator_has_moved_away_and_back` | One more peer call through a replay node |
 | `kafkajs_cannot_commit_after_reconnection` | Partly fixed: only for a producer of one topic with one partition, whose coordinator has neither moved nor restarted. The script fails, as on release 0.4 | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_commit_to_a_sole_partition_succeeds_on_a_new_connection`, `test_commit_succeeds_on_a_new_connection`, `test_commit_to_a_sole_partition_succeeds_after_a_restart_of_its_coordinator` | Not measured |
 | `copy_on_fork_fences_production` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/copy_on_fork_fences_production.py) |  |
-| `fork_tails_prolong_split` | Fixed by a refusal | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped`, `split_is_abandoned_if_its_parent_gains_too_many_tails_during_the_copies`; neither ran without the fix | A shard with more than `max_split_tails` tails does not spread, and the status does not say so |
+| `fork_tails_prolong_split` | Fixed by a refusal | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `test_split_is_refused_above_the_default_tail_limit`, `shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped` | A shard with more than `max_split_tails` tails does not spread, and the status does not say so |
 | `pass_exceeds_batch_limit` | Fixed | [rewritten-batches](compaction/rewritten-batches.md) | `a_large_zstd_batch_keeps_its_distant_repetitions_compressed` | A partition whose batch would exceed 16 MiB stays uncompacted |
 | `open_transactions_refuse_forks` | Fixed | [forks-beside-wide-transactions](forks/forks-beside-wide-transactions.md) | `compact_cuts_of_wide_transactions_fit_a_descriptor` | Not measured |
 | `forks_beside_transactions_exceed_memory` | Fixed | [forks-beside-wide-transactions](forks/forks-beside-wide-transactions.md) | `observation_lists_only_the_writes_to_its_partitions` | Not measured |

@@ -38,7 +38,8 @@ With 57,210 tails, the original script's command was refused.
 `freight` alone abandoned 1 and 2 of 6 splits, with about 26,000 tails. A started split now has four times the limit, which by the figures above and below pauses appends for about 3 s.
 Repeating it automatically was not built: the map does not have an abandonment's reason, and each attempt leaves an empty shard.
 
-**Tests.** `started_split_finishes_with_four_times_the_tail_limit`, `shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped` and `split_is_abandoned_if_its_parent_gains_too_many_tails_during_the_copies`.
+**Tests.** `test_split_is_refused_above_the_default_tail_limit` replaces the script, which now ends at that refusal, and fails without the fix. No test bounds the pause below the limit.
+The simulator has `started_split_finishes_with_four_times_the_tail_limit`, `shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped` and `split_is_abandoned_if_its_parent_gains_too_many_tails_during_the_copies`.
 
 **Cost.** A setting, and a peer request behind `SplitSizeChecks`. Such a shard does not spread over new nodes until its forks are dropped, or the operator raises the setting.
 The controller's deferral is not in the status. An abandoned split still exports the whole checkpoint. The freeze itself is no faster.

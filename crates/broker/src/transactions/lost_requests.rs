@@ -13,7 +13,9 @@ use crate::client::Client;
 const KAFKAJS_FIND_COORDINATOR_VERSION: i16 = 2;
 
 fn create_lookup_key(client: &Client, transactional_id: &str) -> LookupKey {
-    LookupKey::new(client.principal.is_agent(), client.principal.key, transactional_id)
+    // A branch has its owner's `key`, but its own transactional IDs.
+    let name = format!("{} {transactional_id}", client.principal.get_group_namespace());
+    LookupKey::new(client.principal.is_agent(), client.principal.key, &name)
 }
 
 /// Call it before a FindCoordinator response that names the coordinator of `transactional_id`.
