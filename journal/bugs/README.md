@@ -643,7 +643,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 223 | 167 | 41 | 12 | 3 |
+| [Later finds](#later-finds) | 225 | 168 | 41 | 13 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -793,6 +793,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `parent_epoch_lowers_fork_offset` | Open: a regression of the raised epochs of forks; no fix was attempted | [parent-epoch-lowers-fork-offset](restores/parent-epoch-lowers-fork-offset.md) | `test_commit_to_a_fork_with_the_epoch_of_its_restored_parent_is_kept` |  |
 | A commit that waits for a forced recovery succeeds without a lost record | Open: no fix was attempted | [pending-commit-succeeds-after-recovery](restores/pending-commit-succeeds-after-recovery.md) | `test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records` |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
+| `returned_coordinator_refuses_commit` | Open: a regression of the count of lookups; no fix was attempted | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | [Expected failure](../../tests/known_bugs/returned_coordinator_refuses_commit.py) |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and a tester found that its proof covers only checks at the commit | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
@@ -998,6 +999,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | `aiokafka_consumer_stalls_beside_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `aiokafka_sends_to_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `corrupt_batch_is_missing_from_commit` | Fixed | [commit-lacks-corrupt-batch](transactions/commit-lacks-corrupt-batch.md) | `test_batch_that_is_damaged_in_transit_is_repeated` | A batch that is always corrupt is retried |
+| `branch_lookups_refuse_commit` | Fixed: no release has it | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | `test_lookups_of_another_branch_refuse_no_commit_on_a_new_connection` | None |
 | After an abort, a reconnection made kafkajs commit keyed records twice | Fixed | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a reconnection fails a transaction in a topic with several partitions |
 | `kafkajs_second_addition_lost` | Fixed | [kafkajs-second-addition-lost](transactions/kafkajs-second-addition-lost.md) | `test_lost_addition_hides_no_record_of_a_transaction_with_one_participant` | After a reconnection to the coordinator, a commit to one partition can be refused, as in release 0.4 |
 | `kafkajs_stops_after_abort_and_lost_response` | Fixed | [kafkajs-stops-after-lost-response](transactions/kafkajs-stops-after-lost-response.md) | `test_lost_response_after_an_abort_fails_no_transaction` | None |

@@ -27,9 +27,14 @@ The count is a lower bound, so an idle close or a `disconnect` refuses nothing.
 **What remains,** by reasoning. The count misses a lookup on a node that cannot be asked, has restarted, or has answered 65,536 later ones. It also misses one that follows the previous request by less than the latency of the call between the nodes,
 plus 0.1% of the time until the commit. A coordinator that has moved, restarted or evicted the producer since that request counts nothing.
 
-**Tests.** `test_lost_first_addition_fails_the_commit` in `tests/transactions/test_kafkajs_transactions.py`, whose four cases commit without the fix.
+**Corrected.** A model-written tester's `branch_lookups_refuse_commit` showed that two branches of one owner shared their lookups, so one's commit refused the other's without a fault. The key now has the branch.
+
+**Open.** The same tester's `returned_coordinator_refuses_commit` is an expected failure. A coordinator that returns to a node has its old checkpoint there, and counts the lookups of transactions that another node coordinated.
+That refused 2 of 8 whole commits, in 2 of 2 runs. The fix to try is to ignore a checkpoint from before the node's present leadership.
+
+**Tests.** `test_lookups_of_another_branch_refuse_no_commit_on_a_new_connection` fails without the correction. `test_lost_first_addition_fails_the_commit` in `tests/transactions/test_kafkajs_transactions.py`, whose four cases commit without the fix.
 `test_reconnection_between_transactions_fails_no_commit` and `test_idle_close_between_transactions_fails_no_commit` guard against needless refusals.
 
-**Cost.** A whole transaction is refused too after a lost first addition, unless its producer writes only to one topic with one partition. By reasoning, so is the first one on a new connection to a coordinator that has moved away and back without a restart, if the producer ran meanwhile.
+**Cost.** A whole transaction is refused too after a lost first addition, unless its producer writes only to one topic with one partition.
 The first commit on a new connection calls all nodes.
 A node keeps up to 3 MiB of lookups. Protocol 7 has one more request, `CountCoordinatorLookups`.
