@@ -46,3 +46,36 @@ and the [pause of followers](../bugs/replication/follower-lags-on-saturated-link
 
 No run had a violation or a production error. The p99 at 25,000 records a second is now within release 0.4's range. The p99 with agents is 5 to 11 ms higher in each pair,
 although the ranges overlap, and `freight` still takes 4 to 8 s longer. Neither is traced.
+
+## Release 0.5
+
+The same method, on `77c6302d` ("Compare the empty copy with a dictionary"). It lacked the later correction "Count kafkajs's coordinator lookups for each branch".
+Other tenants took about 4 cores during release 0.4's first run, and at most 0.2 during the others, so only the second and third pairs compare the releases.
+
+| Load | Figure | Release 0.4 | Release 0.5 |
+| --- | --- | --- | --- |
+| `freight`, librdkafka, two replay nodes | p99 without agents, ms | 29.7, 15.9, 17.1 | 17.2, 15.6, 15.5 |
+| | p99 with agents, ms | 73.9, 36.4, 42.7 | 46.1, 46.0, 39.6 |
+| | p50 with agents, ms | 24.0, 14.0, 15.7 | 14.7, 15.5, 14.8 |
+| | Tasks done, of 100 | 52, 100, 100 | 100, 100, 100 |
+| | Replay, MB/s | 264, 440, 446 | 438, 436, 433 |
+| | p99 of a fork's creation, ms | 392, 110, 171 | 128, 72, 192 |
+| | p99 to a fork's first record, ms | 3,181, 359, 407 | 533, 451, 428 |
+| | The servers' CPU with agents, cores | 8.7, 10.0, 9.8 | 10.2, 10.1, 10.2 |
+| | Violations and production errors | 0, 0, 0 | 0, 0, 0 |
+| | The whole run, with the load of its history, s | 90, 84, 84 | 97, 94, 94 |
+| 25,000 records a second a node, 60 nodes | p50, ms | 11.3, 5.5, 5.7 | 5.2, 5.7, 5.5 |
+| | p99, ms | 29.9, 22.9, 22.3 | 23.8, 24.3, 29.2 |
+| | CPU a record, µs | 162, 159, 162 | 163, 168, 162 |
+| | The whole run, s | 13, 12, 12 | 13, 12, 12 |
+| Both loads, with the generator | CPU time, s | 1,691, 1,688, 1,684 | 1,855, 1,786, 1,818 |
+
+These figures are worse in every run of 0.5 than in both undisturbed runs of 0.4:
+
+- `freight` takes 10 to 13 s longer (12 to 15%), and both loads together take 6 to 10% more CPU time.
+- The p99 at 25,000 records a second is 23.8 to 29.2 ms, against 22.3 and 22.9. That is within the range of 0.4's earlier runs above.
+- The p99 to a fork's first record is 428 to 533 ms, against 359 and 407.
+- Replay is up to 3% slower, and the servers use up to 4% more CPU with agents.
+
+The p99 with agents is 10 ms higher in the second pair and 3 ms lower in the third. Its median was also higher in the previous measurement.
+None of these differences is traced, and two undisturbed pairs cannot separate the small ones from noise. No other load was measured.
