@@ -181,5 +181,6 @@ The entries on single bugs have [their own index](bugs/README.md).
 - [The handlers against Kafka's protocol](testing/protocol-review.md)
 - [The history checker](testing/history-checker.md)
 - [The testers' checks of release 0.5](testing/release-0.5-check.md)
+- [The recorded histories and upgrades of release 0.5](testing/release-0.5-histories.md)
 - [Upgrades from 0.4 under faults](testing/upgrade-from-0.4.md)
 - [What the code assumes of raft-rs and of Linux](testing/durability-review.md)

@@ -650,10 +650,20 @@ The audit, also model-written, read the manual, the tests and the code.
 - A row with several scripts counts once for each. The test of an open bug, and that of a remainder, is an expected failure. A remainder that was found by reading or reasoning has none.
 - A bug is partly fixed if its symptom remains in a case that its entry names.
 - It is proven unfixable only once someone other than the proof's author has checked the proof.
-- Two scripts now fail in their setup by design. The failover of `revoked_group_grant_erases_copied_offsets` needs `--keep-offsets`, and the restore of [`replay_node_keeps_abandoned_map`](restores/replay-node-keeps-abandoned-map.md) needs `--keep-credentials`.
-  Both pass with that option. `test_failover_keeps_the_offset_of_a_group_whose_grant_was_revoked` and `test_replay_node_that_was_paused_during_a_restore_serves_no_abandoned_grant` replace them.
 - The [testers' checks of release 0.5](../testing/release-0.5-check.md) say what was tried, and what was not.
 - Many fixes apply only at protocol version 7. Costs are reasoned and not measured, unless the entry has figures. A [measurement](../measurements/cost-of-fixes.md) has their total.
+
+#### The scripts on release 0.5
+
+On `12d53be7`, 41 of the 44 scripts of `worst` passed, all 47 of `wrong_answers`, 42 of the 46 of `outages`, and 134 of the 136 for earlier releases' bugs.
+Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_retry_stored_twice`. Each ran once, on a loaded host.
+
+- `kafkajs_unkeyed_retry_stored_twice`, `copy_on_fork_fences_production`, and `cut_off_nodes_serve_dropped_user` for a service, show limits with checked proofs.
+- `dead_replay_node_stops_expiry` and `kafkajs_cannot_commit_after_reconnection` show open bugs.
+- Three scripts fail in their setup by design. The failover of `revoked_group_grant_erases_copied_offsets` needs `--keep-offsets`, and the restore of [`replay_node_keeps_abandoned_map`](restores/replay-node-keeps-abandoned-map.md) needs `--keep-credentials`.
+  Both pass with that option. `test_failover_keeps_the_offset_of_a_group_whose_grant_was_revoked` and `test_replay_node_that_was_paused_during_a_restore_serves_no_abandoned_grant` replace them.
+  The split of `fork_tails_prolong_split` is refused, which `test_split_is_refused_above_the_default_tail_limit` expects.
+- `store_hang_exceeds_error_bound` failed in its setup, since its records had not been evicted when it read them. It then passed 2 of 2 runs alone on `bc4f77ff`.
 
 ### Set `worst`
 

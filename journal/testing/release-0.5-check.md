@@ -24,16 +24,27 @@ the changes to truncated offsets and lost transactions (`2e4c1e98`), the repaire
 | kafkajs's additions (`10fd232b`) | A loss at the first addition, and a refusal after an idle close |
 | The limit on the tails of a split (`39ea8c4f`) | An abandoned split is not repeated |
 | Linked transactions (`c338c312`) | `link create` never ended for a topic of a continuous branch |
+| The recovery's mark on epochs, a slow follower's queue, and the corrected Python callbacks (`c338c312`, `69475626`) | None |
+| The positions of forks across a restore (`1744c59c`) | A fork's offset with its parent's epoch is lowered |
+| kafkajs's lookups, a stream's first page, a linked fork's parent and the limit of a started split (`12d53be7`) | Two needless refusals of kafkajs's commits |
+
+The [check after the last fixes](release-0.5-histories.md) has its own entry.
+
+## Seeds and fuzzing
+
+The 150 simulator seeds from 1500000 ran to their end on `77c6302d`, and passed.
+
+`scripts/fuzz 120` ran all 15 targets on `77c6302d`, without a finding. The counts of inputs ranged from 2,687 (`http`) and 4,704 (`node`) to 1.7 million, so those two were barely explored.
+In an earlier run on a starved host, `node` exceeded its 20 s on the empty input, while its cluster started.
 
 ## Not tested
 
 - Separate machines, Amazon S3 and MinIO, and real Kafka as a link's source.
-- Latency, isolation and quotas. The figures of the manual are those of release 0.4.
+- Latency, isolation and quotas. The figures of the manual are those of release 0.4, apart from [the fixes' cost](../measurements/cost-of-fixes.md).
 - In the recorded histories: forced recovery, backups, upgrades, one-node clusters, and clients other than librdkafka, kafka-python and Java. At load averages above 140, all five long runs exceeded a timeout for a catch-up or a move.
 - In the operators' runs: clients other than librdkafka, and old nodes after `claim-objects`.
 - sarama after a restore. Its commits were imitated with librdkafka.
-- The positions of forks across a restore (`5580e15b`): no tester tried that change. Its author ran a replay node and a later split once each, and did not run edited, promoted or stopped forks, branches, sarama or kafkajs.
-- kafkajs's lost first addition and its idle coordinator: no tester had tried those fixes when this was written.
-- Without their fixes: `commit_sent_after_the_election_is_not_refused_as_late`, the two unit tests of a sole member's generations, and the two scenarios of `max_split_tails`.
+- No tester tried the key of kafkajs's lookups for each branch (`bc4f77ff`). The count of partly reserved responses (`4c23e596`) was only read.
+- Without their fixes: `commit_sent_after_the_election_is_not_refused_as_late`, the two unit tests of a sole member's generations, and the three scenarios of `max_split_tails`.
 - Two changes that a repeated split needs have no test: the map without announcements, and a running child's repeated `FinishSplit`.
 - Several [tests of the links' fixes](../bugs/testing/link-tests-on-release-0.4.md) were never seen to fail.
