@@ -604,6 +604,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [The harness ran `cluster init` before its nodes answered](testing/init-precedes-nodes.md)
 - [The tests of the links' fixes had not been seen to fail](testing/link-tests-on-release-0.4.md)
 - [The derived checker reported two effects of a compaction pass as violations](testing/checker-ignores-compaction-passes.md)
+- [A test's reader took a stopped fork's error for a failure](testing/stopped-fork-error-fails-reader.md)
 
 ## Transactions
 

@@ -10,7 +10,7 @@ import confluent_kafka
 import forklog
 import pytest
 
-from support.clients import ConfluentClient
+from support.clients import ConfluentClient, query_watermarks
 from support.cluster import Cluster, run_cluster
 from support.http import HttpClient, get_records_path
 from support.waiting import TIMEOUT_S, wait_until
@@ -84,7 +84,15 @@ def test_continuous_fork_stops_and_tells_its_consumer(
     assert confluent.describe_configs("shadow")["fork.stopped"] == "true"
     expected = list(range(description["partitions"][0]["end_offset"]))
     assert indexes == expected
-    assert [int(record.value) for record in confluent.read_topic("shadow")] == expected
+    # A new consumer gets the same. One call can return its last records and the error.
+    indexes.clear()
+    error_codes.clear()
+    with contextlib.closing(confluent_kafka.Consumer(config)) as consumer:
+        partition = confluent_kafka.TopicPartition("shadow", 0, confluent_kafka.OFFSET_BEGINNING)
+        assert query_watermarks(consumer, partition) == (0, len(expected))
+        consumer.assign([partition])
+        assert wait_until(poll_fork, "an error") == {confluent_kafka.KafkaError.POLICY_VIOLATION}
+    assert indexes == expected
     path = get_records_path("shadow")
     assert api.fetch_json("GET", path, offset=len(expected))["is_stopped"]
     response = api.send_request("GET", path, offset=len(expected), wait_ms=1000)
