@@ -1,6 +1,8 @@
 """Fixtures. Tests share one cluster, except in modules that override `cluster`."""
 
 import contextlib
+import gc
+import sys
 import uuid
 from collections.abc import Generator, Iterator
 
@@ -85,6 +87,18 @@ def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
 @pytest.fixture(scope="session")
 def replay_node_count(request: pytest.FixtureRequest) -> int:
     return getattr(request, "param", None) or 0
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup() -> None:
+    """Ends the librdkafka clients of earlier tests, which would reach a cluster on reused ports.
+
+    They have threads of their own, and run until they are collected.
+    """
+    # pytest keeps the frames of the last failure here, also those of an expected one.
+    for attribute in ["last_exc", "last_type", "last_value", "last_traceback"]:
+        vars(sys).pop(attribute, None)
+    gc.collect()
 
 
 @pytest.hookimpl(wrapper=True)
