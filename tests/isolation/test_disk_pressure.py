@@ -58,6 +58,7 @@ def test_continuous_fork_stops_and_tells_its_consumer(
 ) -> None:
     confluent.create_fork("shadow", topic, mode="continuous")
     config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": "reader"}
+    config |= {"check.crcs": True}
     indexes: list[int] = []
     error_codes: set[int] = set()
     with contextlib.closing(confluent_kafka.Consumer(config)) as consumer:
