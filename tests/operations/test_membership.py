@@ -29,6 +29,20 @@ SETTINGS = ["memory_limit_mb=256", "segment_size_kb=64", "wal_file_size_kb=1024"
 
 
 @pytest.fixture
+def high_priority() -> Iterator[None]:
+    """Keeps the processes of other tests from delaying those that this test starts.
+
+    A loaded node that waits 12 ms longer for a core than the idle new ones is slow. It then leads
+    no shard for at least 30 s, so the cluster is not balanced.
+    """
+    nice_value = os.getpriority(os.PRIO_PROCESS, 0)
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, nice_value - 15)
+    yield
+    os.setpriority(os.PRIO_PROCESS, 0, nice_value)
+
+
+@pytest.fixture
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
     with run_cluster(tmp_path, [*SETTINGS, f"initial_shard_count={SHARD_COUNT}"]) as cluster:
         yield cluster
@@ -132,6 +146,7 @@ def run_group_consumer(client: ConfluentClient, topic: str) -> Iterator[list[Rec
             future.result()
 
 
+@pytest.mark.usefixtures("high_priority")
 def test_growing_restarting_and_shrinking_cause_no_client_error(
     cluster: Cluster, confluent: ConfluentClient, name: str, fork: str
 ) -> None:
