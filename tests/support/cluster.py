@@ -235,6 +235,18 @@ class Cluster:
         self.wait_until_ready(self.get_all_nodes(), timeout_s)
         wait_until(is_healthy, "a healthy cluster", timeout_s, interval_s=0.1)
 
+    def wait_for_preferred_leaders(self) -> None:
+        """Another replica can win a shard's first election, and then hands over after 3 s."""
+
+        def are_leading() -> bool:
+            result = self.attempt_command("cluster", "status", "--json")
+            return result.returncode == 0 and all(
+                [shard["leader"]] == shard["replicas"][:1]
+                for shard in json.loads(result.stdout)["shards"]
+            )
+
+        wait_until(are_leading, "the preferred leaders", interval_s=0.1)
+
     def close(self) -> None:
         """Kills the nodes that `forklog dev` has not started."""
         for node in self.get_all_nodes().values():
@@ -274,6 +286,7 @@ def run_cluster(
     binary = binary or get_binary()
     log_path = directory / "dev.log"
     data_directory = directory / "cluster"
+    is_new = not data_directory.exists()
     command = [str(binary), "dev", "--nodes", str(node_count), "--data-dir", str(data_directory)]
     # Many clusters run at once, so storage nodes have few threads. Replay nodes keep their default.
     command += ["--set=production_threads=1"]
@@ -293,6 +306,8 @@ def run_cluster(
     try:
         wait_until(is_ready, "cluster.json")
         cluster = load_dev_cluster(data_directory)
+        if is_new and node_count > 1:
+            cluster.wait_for_preferred_leaders()
         yield cluster
     finally:
         if cluster:
