@@ -192,7 +192,7 @@ def test_branch_over_two_links_has_whole_transactions(link: Link) -> None:
         assert len(read_contents(target, f"{name}-copy:{other_name}")) == 1
 
 
-def check_copy_of_a_copy(link: Link, tmp_path: Path) -> None:
+def check_copy_of_a_copy(link: Link, tmp_path: Path, upgrades_middle: bool = False) -> None:
     source, name = link.source, link.name
     create_topic(source, name, 2)
     link.create()
@@ -201,7 +201,7 @@ def check_copy_of_a_copy(link: Link, tmp_path: Path) -> None:
         for item in (link, last):
             item.start_process()
             item.wait_for_partitions("state", ["following"] * 2)
-        blocker = start_producer(source, f"{name}-blocker")
+        blocker = start_producer(source, f"{name}-blocker", **{"transaction.timeout.ms": 600_000})
         blocker.begin_transaction()
         blocker.produce(name, b"open", partition=1)
         assert blocker.flush(TIMEOUT_S) == 0
@@ -209,6 +209,10 @@ def check_copy_of_a_copy(link: Link, tmp_path: Path) -> None:
         wait_until(lambda: read_contents(third, name), "the first record", interval_s=0.1)
         arguments = ["fork", "create", f"{name}-copy", f"--parent={name}"]
         assert "a part of a transaction" in third.attempt_command(*arguments).stderr
+        if upgrades_middle:
+            third.run_command("fork", "create", "exact", f"--parent={name}", "--offsets=0:1,1:0")
+            upgrade_nodes(link.target)
+            assert "a part of a transaction" in third.attempt_command(*arguments).stderr
         blocker.abort_transaction(TIMEOUT_S)
         wait_until(lambda: not third.attempt_command(*arguments).returncode, "the fork")
         assert len(read_contents(third, f"{name}-copy")) == 2
@@ -218,7 +222,6 @@ def test_copy_of_a_copy_is_forked_only_with_whole_transactions(link: Link, tmp_p
     check_copy_of_a_copy(link, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions(
     source: Source, name: str, tmp_path_factory: pytest.TempPathFactory
 ) -> None:
@@ -227,10 +230,63 @@ def test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions(
         run_cluster(directory, binary=binary, node_count=1) as middle,
         open_link(source, middle, name) as link,
     ):
-        check_copy_of_a_copy(link, tmp_path_factory.mktemp("third"))
+        check_copy_of_a_copy(link, tmp_path_factory.mktemp("third"), upgrades_middle=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+@pytest.mark.parametrize("is_cut_over", [False, True])
+def test_copy_of_a_writable_topic_in_release_0_4_is_forked(
+    second_cluster: Cluster, target: Cluster, name: str, tmp_path: Path, is_cut_over: bool
+) -> None:
+    with (
+        run_cluster(tmp_path, binary=get_release_binary("0.4"), node_count=1) as middle,
+        open_link(middle, target, name) as link,
+    ):
+        create_topic(second_cluster if is_cut_over else middle, name, 2)
+        commit_transfer(second_cluster if is_cut_over else middle, (name, 0), (name, 1))
+        if is_cut_over:
+            first_link = Link(second_cluster, middle, name)
+            first_link.create()
+            first_link.run_command("cutover")
+        link.create()
+        link.start_process()
+        link.wait_for_equal_contents()
+        create_whole_copy(target, "fork", "create", f"{name}-copy", f"--parent={name}")
+        assert len(read_contents(target, f"{name}-copy")) == 2
+
+
+# A slow description of the source counts the record as transactional.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="docs/known-issues.md")
+def test_copy_that_release_0_4_hides_from_the_link_is_forked_only_with_whole_transactions(
+    second_cluster: Cluster, target: Cluster, name: str, tmp_path: Path
+) -> None:
+    source = second_cluster
+    with contextlib.closing(Cluster(tmp_path, {}, binary=get_release_binary("0.4"))) as middle:
+        middle.enable_security()
+        middle.create_nodes(1)
+        middle.initialize()
+        token_path = tmp_path / "link.token"
+        user = middle.run_command("user", "create", "link", "--role=service", f"--read={name}")
+        token_path.write_text(user["token"])
+        options = [f"--source-ca-file={middle.ca_file}", f"--source-token-file={token_path}"]
+        create_topic(source, name, 2)
+        blocker = start_producer(source, f"{name}-blocker", **{"transaction.timeout.ms": 600_000})
+        blocker.begin_transaction()
+        blocker.produce(name, b"open", partition=1)
+        assert blocker.flush(TIMEOUT_S) == 0
+        commit_transfer(source, (name, 0), (name, 1))
+        with open_link(source, middle, name) as first, open_link(middle, target, name) as last:
+            first.create()
+            first.start_process(
+                "run", f"--ca-file={middle.ca_file}", f"--token-file={middle.admin_token_file}"
+            )
+            last.create(*options)
+            last.start_process("run", *options)
+            wait_until(lambda: read_contents(target, name), "the first record", interval_s=0.1)
+            result = target.attempt_command("fork", "create", f"{name}-copy", f"--parent={name}")
+        blocker.abort_transaction(TIMEOUT_S)
+        assert "a part of a transaction" in result.stderr
+
+
 def test_records_that_release_0_4_has_copied_are_forked_only_with_whole_transactions(
     source: Source, name: str, tmp_path: Path
 ) -> None:
@@ -252,12 +308,13 @@ def test_records_that_release_0_4_has_copied_are_forked_only_with_whole_transact
         wait_until(lambda: read_contents(target, name), "the first record", interval_s=0.1)
         link.kill_processes()
         upgrade_nodes(target)
+        arguments = ["fork", "create", "draft", f"--parent={name}"]
+        assert "a part of a transaction" in target.attempt_command(*arguments).stderr
         link.start_process()
-        result = target.attempt_command("fork", "create", "draft", f"--parent={name}")
+        assert "a part of a transaction" in target.attempt_command(*arguments).stderr
         blocker.abort_transaction(TIMEOUT_S)
-        assert result.returncode, read_contents(target, "draft")
-        if "a part of a transaction" not in result.stderr:
-            pytest.fail(result.stderr)
+        create_whole_copy(target, *arguments)
+        assert len(read_contents(target, "draft")) == 2
 
 
 def test_copy_of_a_copy_is_forked_while_transactions_run(link: Link, tmp_path: Path) -> None:

@@ -148,6 +148,16 @@ pub struct LinkPosition {
     pub first_copy_end_offset: i64,
 }
 
+impl LinkPosition {
+    /// Counts all records as transactional if no report has had [`ReadDetails`] of a fetch. The result
+    /// needs [`READ_DETAILS_PROTOCOL_VERSION`].
+    pub fn mark_unknown_transactions(&mut self) {
+        if let (None, Some((offset, _))) = (self.compaction.leader_epoch, self.last_record) {
+            self.transactions.end_offset = self.transactions.end_offset.max(offset + 1);
+        }
+    }
+}
+
 /// Which of a copy's records can be a part of a transaction whose other records the link lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopiedTransactions {
@@ -291,6 +301,18 @@ pub enum CopyStep {
     SetWriter {
         writer: Option<SourceWriter>,
     } = 6,
+}
+
+impl CopyStep {
+    /// Whether it needs [`READ_DETAILS_PROTOCOL_VERSION`].
+    pub fn has_details(&self) -> bool {
+        !matches!(
+            self,
+            Self::Append(SourceReport { details: None, .. })
+                | Self::Stop { .. }
+                | Self::Resume { .. }
+        )
+    }
 }
 
 #[wire_format]

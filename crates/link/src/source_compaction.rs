@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use forklog_api::{
-    AdminErrorKind, AdminRequest, FORK_PROMOTE_ENABLE, PartitionOffsets, SourceReport,
-    execute_admin,
+    AdminErrorKind, AdminRequest, CopyOrigin, CopyState, FORK_PROMOTE_ENABLE, LinkState,
+    LinkedPartitionId, PartitionOffsets, SourceReport, execute_admin,
 };
 use forklog_client::{Client, ClientError, Result};
 use futures::StreamExt;
@@ -82,6 +82,40 @@ pub(crate) async fn describe_partitions(
     }
 }
 
+/// Describes the partitions of a source of release 0.4, which reports no horizon, and shows its links
+/// only to an administrator. Any record that such a link has copied can be of an unconfirmed transaction.
+async fn describe_old_partitions(
+    source: &Client,
+    name: &str,
+    offsets: &HoleOffsets,
+) -> Result<Vec<PartitionOffsets>> {
+    let create_default = |&partition| PartitionOffsets { partition, ..PartitionOffsets::default() };
+    let mut partitions = Vec::from_iter(offsets.keys().map(create_default));
+    let links = match execute_link!(source, List { is_confirmed: false }) {
+        Err(ClientError::Admin(error)) if error.kind == AdminErrorKind::Forbidden => Vec::new(),
+        result => result?,
+    };
+    let mut topics = links.iter().flat_map(|link| link.topics.iter().map(move |t| (link, t)));
+    let Some((link, topic)) = topics.find(|(_, topic)| topic.source.name == name) else {
+        return Ok(partitions);
+    };
+    let create_id = |&partition| LinkedPartitionId { topic_id: topic.topic_id, partition };
+    let partition_ids = offsets.keys().map(create_id).collect();
+    let copies = execute_link!(source, GetCopies { partition_ids })?;
+    for (offsets, copy) in partitions.iter_mut().zip(copies) {
+        let CopyState { end_offset, mut position, .. } = copy?;
+        position.mark_unknown_transactions();
+        offsets.end_offset = end_offset;
+        offsets.copy_origin = Some(CopyOrigin {
+            link_epoch: (link.state != LinkState::CutOver).then_some(link.epoch),
+            has_first_copy: position.has_first_copy,
+            compacted_offset: 0,
+            transactions: position.transactions,
+        });
+    }
+    Ok(partitions)
+}
+
 /// Returns whether a node of `source` answers a request of forklog. Kafka closes the connection.
 async fn probe_forklog(source: &Client, name: &str) -> bool {
     let request =
@@ -135,8 +169,10 @@ async fn read_compaction(
         configs = Some(context.config_source.describe_configs(name).await?);
     }
     // Release 0.4 reports no horizon, so only its configs show compaction.
-    let create_default = |&partition| PartitionOffsets { partition, ..PartitionOffsets::default() };
-    let partitions = partitions.unwrap_or_else(|| offsets.keys().map(create_default).collect());
+    let partitions = match partitions {
+        Some(partitions) => partitions,
+        None => Box::pin(describe_old_partitions(source, name, &offsets)).await?,
+    };
     let partitions = partitions.into_iter().map(|offsets| (offsets.partition, offsets)).collect();
     Ok(TopicCompaction { configs: configs.map(select_configs), partitions })
 }

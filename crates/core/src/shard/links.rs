@@ -324,7 +324,10 @@ impl Shard {
         time_ms: i64,
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
     ) -> bool {
-        let copy = self.get_copy_state(log_id, time_ms).ok();
+        let mut copy = self.get_copy_state(log_id, time_ms).ok();
+        if let Some(copy) = copy.as_mut().filter(|_| step.has_details()) {
+            copy.position.mark_unknown_transactions();
+        }
         let is_expected = |copy: &CopyState| {
             let CopiedTransactions { end_offset, whole_offset, .. } = copy.position.transactions;
             let is_applicable = match &step {
@@ -371,7 +374,12 @@ impl Shard {
                     let end_offset = self.append_copies(log_id, batches, time_ms, on_change);
                     record_compaction(&mut position, &report, expected_offset..end_offset);
                     record_accepted_loss(&mut position, &report, time_ms);
-                    if report.details.as_ref().is_some_and(|details| details.has_transactions) {
+                    // A process of release 0.4 sends no details, also after another process has.
+                    let has_transactions = match &report.details {
+                        Some(details) => details.has_transactions,
+                        None => last_record.and(position.compaction.leader_epoch).is_some(),
+                    };
+                    if has_transactions {
                         position.transactions.end_offset = end_offset;
                     }
                     record_report(&mut position, report, end_offset, time_ms);

@@ -302,3 +302,15 @@ fn link_stops_without_its_last_record_if_no_split_explains_the_leader_epoch() {
         assert_eq!(shard.apply_step(1, create_step(details)), Some(expected), "{leader_epoch:?}");
     }
 }
+
+#[test]
+fn link_counts_records_without_details_as_transactional_once_it_has_had_details() {
+    let mut shard = LinkedShard::new();
+    let details = Some(ReadDetails { leader_epoch: Some(1), ..Default::default() });
+    for (offset, (details, expected_end_offset)) in
+        (0..).zip([(None, 0), (details.clone(), 1), (details, 1), (None, 4)])
+    {
+        shard.apply_step(offset, CopyStep::Append(SourceReport { details, ..Default::default() }));
+        assert_eq!(shard.get_copy().position.transactions.end_offset, expected_end_offset);
+    }
+}

@@ -274,9 +274,10 @@ async fn wait_for_whole_point(
             }
             return Err(RequestError::refused(
                 "the end of a linked topic can have a part of a transaction of its source: the link \
-                 is stopped or lags, or the source has always had an open transaction in the forked \
-                 partitions; repeat the request while `forklog link run` runs and those \
-                 transactions pause, or create a continuous fork, or a fork at a time or at offsets",
+                 is stopped or lags, its process is of release 0.4, its source is a copy in that \
+                 release, or the source has always had an open transaction in the forked partitions; \
+                 repeat the request while a current `forklog link run` runs and those transactions \
+                 pause, or create a continuous fork, or a fork at a time or at offsets",
             ));
         }
         sleep(interval.min(MAX_POLL_INTERVAL)).await;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use forklog_access::{Direction, LogAccess, Principal};
 use forklog_api::{
     CopyChange, CopyOrigin, CopyState, CopyStep, Link, LinkState, LinkedGroups, LinkedPartitionId,
-    MAX_STOP_REASON_LENGTH, PartitionOffsets, SourceReport,
+    MAX_STOP_REASON_LENGTH, PartitionOffsets,
 };
 use forklog_cluster::protocol::{CommitLinkEntry, GetCopyStates, TopicKey};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, find_group_shard};
@@ -83,7 +83,10 @@ pub(crate) async fn read_copies(
     let items = ids.iter().map(|id| Ok((find_shard(cluster, *id)?, convert_id(*id)))).collect();
     call_shards(items, |shard_id, log_ids| async move {
         let request = GetCopyStates { shard_id, log_ids };
-        timeout(max_wait, cluster.call_shard_leader(class, shard_id, request)).await?
+        let mut copies =
+            timeout(max_wait, cluster.call_shard_leader(class, shard_id, request)).await??;
+        copies.iter_mut().for_each(|copy| copy.position.mark_unknown_transactions());
+        Ok(copies)
     })
     .await
 }
@@ -183,15 +186,7 @@ pub(super) async fn change_copies(
                 "this node's map of the link lacks the partition",
             ));
         }
-        let has_details = matches!(
-            change.step,
-            CopyStep::Append(SourceReport { details: Some(_), .. })
-                | CopyStep::ConfirmTransactions
-                | CopyStep::SetSample(_)
-                | CopyStep::SetWriter { .. }
-                | CopyStep::SetOffsetsError { .. }
-        );
-        if has_details && !cluster.supports(Feature::LinkReadDetails) {
+        if change.step.has_details() && !cluster.supports(Feature::LinkReadDetails) {
             return Err(create_old_map_error());
         }
         Ok((find_shard(cluster, change.partition_id)?, validate_change(change)?))
