@@ -189,7 +189,7 @@ def test_cutover_refuses_a_group_whose_input_only_the_source_still_has(
     delete_records(source, name, 0, source_start)
     delete_records(link.target, name, 0, 6)
     assert f'["{name}"] have not read offsets' in link.get_error("cutover")
-    link.run_command("cutover", f"--keep-offsets={name}")
+    link.run_command("cutover", f"--keep-offsets={name}", "--accept-deleted-records")
     assert fetch_offset(link.target, name, name) == 6
 
 
@@ -329,13 +329,7 @@ def test_consumer_whose_first_commit_follows_the_cutover_skips_no_record(link: L
         ({}, "-1"),
         ({"retention.bytes": "1000000000"}, "-1"),
         # The records' timestamps are older than that.
-        pytest.param(
-            {},
-            "7200000",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="docs/known-issues.md"
-            ),
-        ),
+        ({}, "7200000"),
     ],
 )
 def test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention(
@@ -356,8 +350,36 @@ def test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retent
     entry = ConfigEntry("retention.ms", raised_retention_ms, incremental_operation=operation)
     resource = ConfigResource("topic", name, incremental_configs=[entry])
     admin.incremental_alter_configs([resource])[resource].result()
-    assert "has deleted the offsets 0 to 9" in link.get_error("cutover")
+    if raised_retention_ms == "-1":
+        assert "has deleted the offsets 0 to 9" in link.get_error("cutover")
+    elif isinstance(source, Cluster):
+        process, log_path = link.start_process("cutover"), link.target.directory / f"{name}-1.log"
+        wait_until(
+            lambda: process.poll() is not None or "offsets 0 to 9" in log_path.read_text(),
+            "the refusal",
+            interval_s=0.1,
+        )
+        assert "waiting: the copy has deleted the offsets 0 to 9" in log_path.read_text()
+        link.kill_processes()
     link.run_command("cutover", "--accept-deleted-records")
+
+
+def test_cutover_waits_until_a_forklog_source_has_deleted_what_its_copy_has(
+    second_cluster: Cluster, target: Cluster, name: str
+) -> None:
+    create_topic(second_cluster, name, 1, {"retention.ms": "3600000"})
+    produce_records(second_cluster, name, 10)
+    with open_link(second_cluster, target, name) as link:
+        link.create()
+        link.start_process()
+        link.wait_for_equal_contents()
+        # These stand for the retention passes of both clusters.
+        delete_records(target, name, 0, 5)
+        process, log_path = link.start_process("cutover"), target.directory / f"{name}-1.log"
+        wait_until(lambda: "offsets 0 to 4" in log_path.read_text(), "the wait", interval_s=0.1)
+        delete_records(target, name, 0, 7)
+        delete_records(second_cluster, name, 0, 5)
+        assert process.wait(TIMEOUT_S) == 0
 
 
 def test_cutover_accepts_a_later_start_of_a_copy_that_is_at_its_size_limit(link: Link) -> None:

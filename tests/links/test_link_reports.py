@@ -117,7 +117,6 @@ def test_partition_stops_by_the_new_configs_of_a_source_that_reports_no_purge(
         check_stop_after_purge(link, "compact")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_policy(
     tmp_path: Path, target: Cluster, name: str
 ) -> None:
@@ -128,34 +127,70 @@ def test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_poli
         check_stop_after_purge(link, "delete")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_tombstone_retention(
-    tmp_path: Path, target: Cluster, name: str
-) -> None:
+def copy_first_keys(link: Link) -> None:
+    create_topic(link.source, link.name, 1, COMPACTION)
+    write_keys(link, ("deleted", "1"), ("kept", "1"))
+    link.create()
+    # The copy's own passes would remove the record that a test expects.
+    alter_topic(link.target, link.name, {"cleanup.policy": "delete"})
+    link.start_process()
+    link.wait_for_equal_contents()
+    link.wait_for_partitions("state", ["following"])
+    link.kill_processes()
+
+
+def purge_key(link: Link, key: str) -> None:
+    """The source's configs are the same afterwards."""
+    assert isinstance(link.source, Cluster)
+    alter_topic(link.source, link.name, {"delete.retention.ms": "100"})
+    _, offset = max(read_contents(link.source, link.name))
+    write_keys(link, (key, None))
+    wait_for_removal(link, offset + 1)
+    alter_topic(link.source, link.name, {"delete.retention.ms": "86400000"})
+
+
+@pytest.fixture
+def old_link(tmp_path: Path, target: Cluster, name: str) -> Iterator[Link]:
+    """Its source is of release 0.4, which reports no purge."""
     with (
         run_cluster(tmp_path, binary=get_release_binary("0.4"), node_count=1) as source,
         open_link(source, target, name) as link,
     ):
-        create_topic(source, name, 1, COMPACTION)
-        write_keys(link, ("deleted", "1"), ("kept", "1"))
-        link.create()
-        link.start_process()
-        link.wait_for_equal_contents()
-        link.kill_processes()
-        alter_topic(source, name, {"delete.retention.ms": "100"})
-        write_keys(link, ("deleted", None))
-        wait_for_removal(link, 2)
-        alter_topic(source, name, {"delete.retention.ms": "86400000"})
-        link.start_process()
-        wait_until(
-            lambda: (
-                link.list_partitions("end_offset") != [2]
-                or link.list_partitions("state") == ["stopped"]
-            ),
-            "the next report",
-            interval_s=0.1,
-        )
-        assert link.list_partitions("state") == ["stopped"]
+        yield link
+
+
+def test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_tombstone_retention(
+    old_link: Link,
+) -> None:
+    copy_first_keys(old_link)
+    purge_key(old_link, "deleted")
+    for options in ([], ["--accept-data-loss"]):
+        assert "no record with the key of offset 0" in old_link.get_error("cutover")
+        old_link.run_command("resume", *options)
+    old_link.run_command("cutover")
+
+
+def test_link_continues_after_a_source_that_reports_no_purge_has_replaced_values(
+    old_link: Link,
+) -> None:
+    copy_first_keys(old_link)
+    write_keys(old_link, ("deleted", None), ("kept", "2"), ("kept", "3"))
+    wait_for_removal(old_link, 3)
+    old_link.run_command("cutover")
+    records = read_contents(old_link.target, old_link.name).values()
+    values = {key: value for _, key, value, _ in records}
+    assert values == {b"deleted": None, b"kept": b"3", b"filler": b"1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_fork_has_no_key_whose_tombstone_a_stopped_copy_has_missed(old_link: Link) -> None:
+    copy_first_keys(old_link)
+    purge_key(old_link, "deleted")
+    old_link.start_process()
+    old_link.wait_for_partitions("state", ["stopped"])
+    target, name = old_link.target, old_link.name
+    result = target.attempt_command("fork", "create", f"{name}-copy", f"--parent={name}")
+    assert result.returncode or (0, 0) not in read_contents(target, f"{name}-copy")
 
 
 def test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused(

@@ -134,7 +134,7 @@ pub struct LinkPosition {
     /// The next report may show a loss. Without [`ReadDetails`], so may each until the copy has caught up.
     pub accepts_data_loss: bool,
     pub stop_reason: Option<String>,
-    /// Responses omit it, since a link process of release 0.4 cannot decode it.
+    /// Responses omit it without `includes_details`, since a link process of release 0.4 cannot decode it.
     #[tag(1)]
     pub compaction: SourceCompaction,
     /// Responses omit it too.
@@ -215,6 +215,12 @@ pub struct SourceCompaction {
     pub leader_epoch: Option<i32>,
     /// The operator has accepted the loss of the tombstones that were purged before this time.
     pub accepted_loss_time_ms: Option<i64>,
+    /// It covers the holes with [`ReadDetails::needs_key_comparison`] that no comparison has followed.
+    #[tag(1)]
+    pub uncompared_offsets: Option<Range<i64>>,
+    /// The copy's end at the last accepted loss. A comparison of keys ignores the records below it.
+    #[tag(2)]
+    pub accepted_loss_offset: i64,
 }
 
 #[wire_format]
@@ -224,6 +230,9 @@ pub struct CopyState {
     pub position: LinkPosition,
     /// The append time of the shard's leader when it read this state.
     pub read_time_ms: i64,
+    /// No deleted record was appended later. Only at [`READ_DETAILS_PROTOCOL_VERSION`], if it is known.
+    #[tag(1)]
+    pub max_trimmed_time_ms: Option<i64>,
 }
 
 /// The result of one read of the source.
@@ -273,6 +282,9 @@ pub struct ReadDetails {
     pub split_epochs: Option<Vec<i32>>,
     /// The holes are certain to be from compaction, and the source reports no `purged_offset`.
     pub has_unreported_purge: bool,
+    /// The copied range has holes, and the source is Kafka or of release 0.4.
+    #[tag(1)]
+    pub needs_key_comparison: bool,
 }
 
 #[wire_format]
@@ -301,6 +313,12 @@ pub enum CopyStep {
     SetWriter {
         writer: Option<SourceWriter>,
     } = 6,
+    /// The result of a comparison of keys that began when [`SourceCompaction::uncompared_offsets`] ended
+    /// at the change's `expected_offset`. It needs [`READ_DETAILS_PROTOCOL_VERSION`].
+    FinishKeyComparison {
+        /// The copy's last record of a key that the source has deleted. It stops the partition.
+        stale_offset: Option<i64>,
+    } = 7,
 }
 
 impl CopyStep {
@@ -379,6 +397,9 @@ pub enum LinkRequest {
     } = 5,
     GetCopies {
         partition_ids: Vec<LinkedPartitionId>,
+        /// The response has the tagged fields. It needs [`READ_DETAILS_PROTOCOL_VERSION`].
+        #[tag(1)]
+        includes_details: bool,
     } = 6,
     ChangeCopies {
         name: String,

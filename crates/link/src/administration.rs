@@ -146,8 +146,17 @@ pub async fn get_status(target: &Client, name: &str) -> Result<LinkStatus> {
 
 /// In the order of [`Link::iter_partitions`].
 pub(crate) async fn read_copies(target: &Client, link: &Link) -> Result<Vec<CopyState>> {
+    read_copy_states(target, link, false).await
+}
+
+/// Like [`read_copies`]. Only a target at protocol version 7 accepts `includes_details`.
+pub(crate) async fn read_copy_states(
+    target: &Client,
+    link: &Link,
+    includes_details: bool,
+) -> Result<Vec<CopyState>> {
     let partition_ids = link.iter_partitions().map(|(_, id)| id).collect();
-    let copies = execute_link!(target, GetCopies { partition_ids })?;
+    let copies = execute_link!(target, GetCopies { partition_ids, includes_details })?;
     Ok(copies.into_iter().collect::<Result<_, _>>().map_err(ClientError::from)?)
 }
 

@@ -15,7 +15,7 @@ pub(crate) struct SourceBatch {
     /// It is no marker, and neither empty nor aborted.
     pub has_committed_records: bool,
     /// Compaction can have removed records at its offsets.
-    is_sparse: bool,
+    pub is_sparse: bool,
 }
 
 /// Returns the batches before the first invalid one, or its error if there are none.

@@ -195,7 +195,7 @@ impl Copier {
     ) -> Result<Vec<Result<CopyState, AdminError>>> {
         let partition_ids =
             indexes.iter().map(|index| self.cursors[*index].assignment.id).collect();
-        let copies = execute_link!(target, GetCopies { partition_ids })?;
+        let copies = execute_link!(target, GetCopies { partition_ids, includes_details: false })?;
         if let Some(time_ms) = copies.iter().flatten().map(|copy| copy.read_time_ms).max() {
             self.target_clock = ClockSample { time_ms, receive_time: Instant::now() };
         }

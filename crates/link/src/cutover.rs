@@ -4,19 +4,23 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use forklog_api::{Link, LinkState, LinkStatus, matches_any_pattern};
+use forklog_api::{
+    Link, LinkState, LinkStatus, READ_DETAILS_PROTOCOL_VERSION, matches_any_pattern,
+};
 use forklog_client::{Client, ClientError};
 use tokio::time::{Instant, sleep};
 
 use crate::Clients;
-use crate::administration::{confirm_link, get_status, read_copies};
+use crate::administration::{
+    confirm_link, get_status, read_copies, read_copy_states, read_protocol_version,
+};
 use crate::failover::check_failover;
 use crate::groups::{
     OffsetRead, commit_offsets, is_read_since, list_active_groups, read_source_ends,
     read_source_offsets,
 };
 use crate::process::run_process;
-use crate::retention::check_deleted_records;
+use crate::retention::{DeletedRecords, RetentionTime};
 use crate::source_topics::follow_topics;
 use crate::start_offsets::{check_deleted_input, complete_group_offsets};
 
@@ -44,6 +48,10 @@ struct Cutover<'a> {
     name: &'a str,
     options: &'a CutoverOptions,
     idle_source: Option<IdleSource>,
+    /// The target has protocol version 7.
+    has_details: bool,
+    /// Later deletions of the copy are under the same configs as those of the source.
+    deleted_records: Option<DeletedRecords>,
 }
 
 /// What the cut-over waits for, if anything.
@@ -62,7 +70,14 @@ pub async fn cut_over(
     options: &CutoverOptions,
     report_wait: impl FnMut(&str),
 ) -> Result<()> {
-    let mut cutover = Cutover { clients, name, options, idle_source: None };
+    let mut cutover = Cutover {
+        clients,
+        name,
+        options,
+        idle_source: None,
+        has_details: false,
+        deleted_records: None,
+    };
     let result = tokio::select! {
         biased;
         result = cutover.repeat_attempts(report_wait) => result,
@@ -122,24 +137,35 @@ impl Cutover<'_> {
         if link.state == LinkState::CutOver {
             return Ok(None);
         }
+        if self.idle_source.is_none() {
+            self.has_details =
+                read_protocol_version(target).await? >= READ_DETAILS_PROTOCOL_VERSION;
+        }
+        self.deleted_records.take_if(|deleted| !deleted.has_topics(&link));
         if link.state == LinkState::Following {
             let reason = self.compare_clusters(&link).await?;
             if let Some(reason) = reason.or(self.check_idle_source(&link).await?) {
                 return Ok(Some(reason));
             }
+            if let Some(reason) = self.find_early_deletion(RetentionTime::Append).await? {
+                return Ok(Some(reason));
+            }
         }
         let link = set_state(target, &link, LinkState::Closed).await?;
-        if let Some(reason) = self.compare_clusters(&link).await? {
+        let reason = match self.compare_clusters(&link).await? {
+            None => self.copy_final_offsets(&link).await?,
+            reason => reason,
+        };
+        if reason.is_some() {
             set_state(target, &link, LinkState::Following).await?;
-            return Ok(Some(reason));
+            return Ok(reason);
         }
-        self.copy_final_offsets(&link).await?;
         set_state(target, &link, LinkState::CutOver).await.map(|_| None)
     }
 
     async fn compare_clusters(&mut self, link: &Link) -> Result<WaitReason> {
         let Clients { source, target } = self.clients;
-        let copies = read_copies(target, link).await?;
+        let copies = read_copy_states(target, link, self.has_details).await?;
         for ((topic, id), copy) in link.iter_partitions().zip(&copies) {
             if let Some(reason) = &copy.position.stop_reason {
                 bail!("partition {} of {} is stopped: {reason}", id.partition, topic.source.name);
@@ -162,6 +188,9 @@ impl Cutover<'_> {
                 id.partition, topic.source.name
             )));
         }
+        if copies.iter().any(|copy| copy.position.compaction.uncompared_offsets.is_some()) {
+            return Ok(Some("comparing the keys of a compacted topic with the source's".into()));
+        }
         let group_ids = list_active_groups(source, link).await?;
         Ok((!group_ids.is_empty()).then(|| {
             format!("the groups {group_ids:?} still consume the source: stop their members")
@@ -177,18 +206,35 @@ impl Cutover<'_> {
         Ok((!is_idle).then(|| "checking that the source stays unchanged".into()))
     }
 
-    async fn copy_final_offsets(&self, link: &Link) -> Result<()> {
+    async fn find_early_deletion(&self, time: RetentionTime) -> Result<Option<String>> {
+        match &self.deleted_records {
+            Some(deleted) => deleted.find_retained_offsets(self.clients, time).await,
+            None => Ok(None),
+        }
+    }
+
+    async fn copy_final_offsets(&mut self, link: &Link) -> Result<WaitReason> {
         let mut groups = read_source_offsets(self.clients, link, OffsetRead::Final).await?;
         let kept_group_patterns = &self.options.kept_group_patterns;
         check_deleted_input(self.clients, link, &mut groups, kept_group_patterns).await?;
         if !self.options.accepts_deleted_records {
-            check_deleted_records(self.clients, link).await?;
+            if self.deleted_records.is_none() {
+                let read = DeletedRecords::read(&self.clients.target, link, self.has_details);
+                self.deleted_records = Some(read.await?);
+            }
+            if let Some(message) = self.find_early_deletion(RetentionTime::Timestamp).await? {
+                bail!(message);
+            }
+            // The source's next retention pass can delete these records too.
+            if let Some(reason) = self.find_early_deletion(RetentionTime::Append).await? {
+                return Ok(Some(reason));
+            }
         }
         let ends = &self.idle_source.as_ref().expect("the clusters were compared").ends;
         let mut group_ids = commit_offsets(self.clients, link, groups, ends).await?;
         group_ids.retain(|id| !matches_any_pattern(kept_group_patterns, id));
         group_ids.sort_unstable();
-        group_ids.is_empty().then_some(()).ok_or_else(|| {
+        group_ids.is_empty().then_some(None).ok_or_else(|| {
             anyhow!(
                 "the groups {group_ids:?} have offsets in this cluster that the source lacks or \
                  hides: name those that continue from them in --keep-offsets, and remove the offsets \

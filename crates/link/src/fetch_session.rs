@@ -22,9 +22,9 @@ const MAX_RESPONSE_BYTES: i32 = 8 << 20;
 /// Nothing of a response is copied before its end, so the limit follows the network's speed.
 const MIN_RESPONSE_BYTES: i32 = 256 << 10;
 const MAX_TRANSFER_TIME: Duration = Duration::from_secs(4);
-const READ_COMMITTED: i8 = 1;
+pub(crate) const READ_COMMITTED: i8 = 1;
 /// The first that names topics by their IDs.
-const FETCH_VERSION: i16 = 13;
+pub(crate) const FETCH_VERSION: i16 = 13;
 
 /// Returns the limit after a response with `byte_count` bytes of records that took `duration`.
 fn adjust_response_limit(limit: i32, byte_count: usize, duration: Duration) -> i32 {

@@ -26,6 +26,8 @@ mod error_log;
 mod failover;
 mod fetch_session;
 mod groups;
+mod key_comparison;
+mod partition_reader;
 mod process;
 mod retention;
 mod source_compaction;

@@ -23,6 +23,7 @@ use crate::copier::{CopierContext, Leaders, run_copier};
 use crate::cursor::Assignment;
 use crate::error_log::ErrorLog;
 use crate::groups::{OffsetRead, follow_groups, set_offsets_error};
+use crate::key_comparison::compare_keys;
 use crate::source_topics::{
     follow_topics, get_tombstone_retention_ms, is_recreated, list_topic_names, read_source_metadata,
 };
@@ -126,6 +127,12 @@ pub(crate) async fn run_process(
             false => Ok(()),
         }
     };
+    let key_step = |link| async move {
+        match context.accepts_details.load(Relaxed) {
+            true => Box::pin(compare_keys(context, &link)).await,
+            false => Ok(()),
+        }
+    };
     tokio::select! {
         biased;
         result = process.follow_link(sender) => result,
@@ -134,6 +141,7 @@ pub(crate) async fn run_process(
         never = repeat_step(receiver.clone(), |_| FOLLOW_INTERVAL, writer_step) => match never {},
         never = repeat_step(receiver.clone(), |_| FOLLOW_INTERVAL, transaction_step) => match never {},
         never = repeat_step(receiver.clone(), get_sample_interval, sample_step) => match never {},
+        never = repeat_step(receiver.clone(), |_| FOLLOW_INTERVAL, key_step) => match never {},
         never = repeat_step(receiver, |_| FOLLOW_INTERVAL, group_step) => match never {},
     }
 }

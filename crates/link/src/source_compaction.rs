@@ -51,6 +51,9 @@ impl TopicCompaction {
                 report.tombstone_retention_ms.into_iter().chain(retention_ms).min();
             details.tombstone_retention_ms = retention_ms;
         }
+        // Release 0.4 reports neither splits nor a horizon.
+        let reports_horizon = offsets.is_some_and(|offsets| offsets.split_epochs.is_some());
+        details.needs_key_comparison = !reports_horizon;
         // Only forklog has holes for other reasons, such as aborts.
         let Some(offsets) = offsets else {
             (details.is_compacted, details.has_unreported_purge) = (true, true);
@@ -58,8 +61,7 @@ impl TopicCompaction {
         };
         details.is_compacted = offset.max(offsets.start_offset) < offsets.compaction_horizon;
         details.purged_offset = offsets.purged_offset;
-        // Release 0.4 reports neither splits nor a horizon.
-        if offsets.split_epochs.is_some() || details.is_compacted {
+        if reports_horizon || details.is_compacted {
             details.stable_offset = offsets.compaction_horizon;
         }
         if let Some(origin) = origin.filter(|origin| offset < origin.compacted_offset) {
@@ -101,7 +103,7 @@ async fn describe_old_partitions(
     };
     let create_id = |&partition| LinkedPartitionId { topic_id: topic.topic_id, partition };
     let partition_ids = offsets.keys().map(create_id).collect();
-    let copies = execute_link!(source, GetCopies { partition_ids })?;
+    let copies = execute_link!(source, GetCopies { partition_ids, includes_details: false })?;
     for (offsets, copy) in partitions.iter_mut().zip(copies) {
         let CopyState { end_offset, mut position, .. } = copy?;
         position.mark_unknown_transactions();

@@ -128,7 +128,7 @@ pub(crate) async fn store_writers(context: &CopierContext, link: &Link) -> Resul
 }
 
 /// Returns whether any of `steps` was applied. Each has its partition and its `expected_offset`.
-async fn send_steps(
+pub(crate) async fn send_steps(
     context: &CopierContext,
     link: &Link,
     steps: impl Iterator<Item = (LinkedPartitionId, i64, CopyStep)>,

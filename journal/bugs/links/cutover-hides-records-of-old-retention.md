@@ -11,10 +11,13 @@
 
 **Second fix.** The check omitted each topic with a `retention.bytes`. That config never leaves a partition with fewer bytes, so the check now omits only a partition that has at least that many, by DescribeLogDirs.
 
-**What remains.** The copy still deletes those records. The check finds nothing if a finite `retention.ms` keeps records with older timestamps by their append time, which no Kafka request shows.
-Only the rejected comparison of start offsets would refuse that, and with it most cut-overs of a Kafka topic that is older than its retention.
-Holding back the copy's retention to the link's last read of the configs would prevent the loss, and was not built.
+**Third fix.** The check found nothing if a finite `retention.ms` kept records with older timestamps by their append time. Only forklog does that, and it appends a record before its copy does.
+So under equal configs it deletes all that the copy has deleted, and start offsets can be compared. They differ until its next pass, or until an evicted chunk expires. So the cut-over notes the copy's starts once,
+and waits for the source to reach them. It omits a partition whose `max_trimmed_time_ms` shows that the copy has obeyed the present `retention.ms`. That time alone was rejected by reasoning: it is that of a whole chunk, so it would refuse healthy copies.
 
-**Tests.** `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention`. Its case with a finite `retention.ms` is an expected failure. `test_cutover_accepts_a_later_start_of_a_copy_that_is_at_its_size_limit`.
+**What remains.** The copy still deletes those records, so a failover lacks them. Holding back the copy's retention to the link's last read of the configs would prevent that, and was not built.
+
+**Tests.** `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention`, `test_cutover_waits_until_a_forklog_source_has_deleted_what_its_copy_has`, `test_cutover_accepts_a_later_start_of_a_copy_that_is_at_its_size_limit`.
 
 **Cost.** A cut-over after DeleteRecords on the copy alone can need the option. So can one after compaction has shrunk a partition that was at its `retention.bytes`.
+With old timestamps, the command prints the reason at once, and fails only after `--max-wait`. A healthy one can wait for a chunk that only the source has evicted. `CopyState` has one more tagged field at protocol version 7.

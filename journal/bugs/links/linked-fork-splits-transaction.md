@@ -31,10 +31,10 @@ A copy of a copy saw no transactions. The middle cluster now describes its own l
 - A source whose transactions always overlap in the forked partitions has no offsets with whole transactions, so the fork is refused. Only hiding single batches would help. Kafka's protocol does not
   show whether a producer's open transaction in one partition is the one that it has committed in another. A forklog source could tell, but the copy has no producer IDs for cuts.
 - The samples serve neither a branch over two links nor a fork of a continuous fork, and a stopped link takes none.
-- Transactions that were copied before protocol version 7, or through a cluster of release 0.4, are unknown.
+- Release 0.4 shows its links only to an administrator. For any other user, its copy looks like an original with producers that are not idempotent.
 
-**Release 0.4: remedies work, and are not built.** So both cases are open bugs, and no limits. Two histories ran on real clusters of one node. In each, a transaction stays open in partition 1 of the origin.
-Another commits a debit in partition 0, and only in the first history a credit in partition 1. Today, a fork at the end has only the debit in both.
+**Prototypes for release 0.4.** Two histories ran on real clusters of one node. In each, a transaction stays open in partition 1 of the origin.
+Another commits a debit in partition 0, and only in the first history a credit in partition 1. A fork at the end had only the debit in both.
 
 - *Through release 0.4.* The middle cluster's responses were equal in both: the bytes of the fetched batches, the offsets, and `link status` apart from its times, with a lag of 0. So the middle cluster alone cannot tell them apart, and a
   confirmation against its ends accepted both. But its `link status` shows that the topic is a copy. Refusing both would refuse only forks at the end of a copy whose source is a running link in release 0.4, until that is upgraded or cut over.
@@ -45,9 +45,14 @@ Another commits a debit in partition 0, and only in the first history a credit i
 
 Neither prototype ran under continuous transactions, which need samples.
 
-**Tests.** `tests/links/test_link_transactions.py`. Three are expected failures: `test_end_of_a_copy_is_forked_while_transactions_overlap`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions`,
-and `test_records_that_release_0_4_has_copied_are_forked_only_with_whole_transactions`.
+**Third fix.** A log that has had no report with details counts all its records as transactional. Readers derive that, and the first entry of protocol version 7 stores it, so replicas of release 0.4 apply the same state.
+Later records from a process of release 0.4 count too. For a source of release 0.4, the process lists its links, and describes a copy as one that has confirmed nothing. So forks at the end are refused until that source is upgraded or cut over.
+The confirmation against the origin was not built, since a process has one source's credential.
+
+**Tests.** `tests/links/test_link_transactions.py`. Two are expected failures: `test_end_of_a_copy_is_forked_while_transactions_overlap`,
+and `test_copy_that_release_0_4_hides_from_the_link_is_forked_only_with_whole_transactions`.
 No real Kafka broker was run.
 
 **Cost.** Each fork at the end of a linked topic takes one more round to its leaders. A link lists the source's ends and commits one more entry in each shard every 2 s. While it copies transactions,
 it also sends two ListOffsets and commits an entry in each shard every 50 ms, or up to every second with thousands of partitions. It describes a source that is a copy after each fetch. Not measured.
+The third fix also refuses forks at the end of topics without transactions: of an upgraded copy until a current process has run, and of a copy of a copy in release 0.4. Forks by time or by offsets, and continuous ones, remain.

@@ -83,7 +83,7 @@ pub struct LinkedPartitionStatus {
 
 impl LinkedPartitionStatus {
     pub fn new(partition: u32, copy: CopyState) -> Self {
-        let CopyState { end_offset, position, read_time_ms } = copy;
+        let CopyState { end_offset, position, read_time_ms, .. } = copy;
         let has_started = position.report_time_ms.is_some();
         let compute_age = |earlier_ms: i64| (read_time_ms - earlier_ms).max(0);
         Self {

@@ -99,6 +99,10 @@ fn record_compaction(position: &mut LinkPosition, report: &SourceReport, offsets
     if position.last_record.is_none() {
         compaction.initial_horizon = details.initial_horizon;
     }
+    if details.needs_key_comparison && position.last_record.is_some() {
+        let earlier = compaction.uncompared_offsets.as_ref();
+        compaction.uncompared_offsets = Some(earlier.unwrap_or(&offsets).start..offsets.end);
+    }
     if has_compacted_range {
         let start =
             if compaction.offsets.is_empty() { offsets.start } else { compaction.offsets.start };
@@ -166,7 +170,12 @@ fn check_tombstones(
 }
 
 /// Limits `accepts_data_loss` to the losses that `report` has shown, so that a later one stops the copy.
-fn record_accepted_loss(position: &mut LinkPosition, report: &SourceReport, time_ms: i64) {
+fn record_accepted_loss(
+    position: &mut LinkPosition,
+    report: &SourceReport,
+    end_offset: i64,
+    time_ms: i64,
+) {
     let Some(details) = report.details.as_ref().filter(|_| position.accepts_data_loss) else {
         return;
     };
@@ -176,6 +185,26 @@ fn record_accepted_loss(position: &mut LinkPosition, report: &SourceReport, time
     compaction.initial_horizon = compaction.initial_horizon.max(purged_offset);
     compaction.accepted_loss_time_ms = Some(time_ms);
     compaction.tombstone_retention_ms = details.tombstone_retention_ms;
+    (compaction.uncompared_offsets, compaction.accepted_loss_offset) = (None, end_offset);
+}
+
+/// See [`CopyStep::FinishKeyComparison`]. The comparison has covered the holes below `end_offset`.
+fn record_key_comparison(position: &mut LinkPosition, end_offset: i64, stale_offset: Option<i64>) {
+    let compaction = &mut position.compaction;
+    match stale_offset {
+        None => {
+            let offsets = compaction.uncompared_offsets.take();
+            let offsets = offsets.map(|offsets| offsets.start.max(end_offset)..offsets.end);
+            compaction.uncompared_offsets = offsets.filter(|offsets| !offsets.is_empty());
+        }
+        Some(offset) if offset >= compaction.accepted_loss_offset => {
+            position.stop_reason = Some(format!(
+                "the source has removed tombstones that the copy lacks: it has no record with the key \
+                 of offset {offset}"
+            ));
+        }
+        Some(_) => {}
+    }
 }
 
 /// The copy ends at `end_offset` after the append of `report`.
@@ -227,7 +256,11 @@ impl Shard {
     pub fn get_copy_state(&self, log_id: LogId, read_time_ms: i64) -> Result<CopyState, ReadError> {
         let end_offset = self.get_offsets(&create_source(log_id), 0)?.end;
         let position = self.get_log(log_id).and_then(|log| log.get_state().link_position.clone());
-        Ok(CopyState { end_offset, position: *position.unwrap_or_default(), read_time_ms })
+        let position = *position.unwrap_or_default();
+        // Only a report at protocol version 7 sets that epoch, so no node of release 0.4 gets the time.
+        let log = position.compaction.leader_epoch.and(self.get_log(log_id));
+        let max_trimmed_time_ms = log.and_then(Log::get_max_trimmed_time_ms);
+        Ok(CopyState { end_offset, position, read_time_ms, max_trimmed_time_ms })
     }
 
     /// Fails if a split has moved what `change` concerns.
@@ -333,6 +366,9 @@ impl Shard {
             let is_applicable = match &step {
                 CopyStep::SetOffsetsError { error } => copy.position.offsets_error != *error,
                 CopyStep::SetSample(_) => true,
+                CopyStep::FinishKeyComparison { .. } => {
+                    copy.position.stop_reason.is_none() && !copy.position.accepts_data_loss
+                }
                 CopyStep::SetWriter { writer } => {
                     copy.position.transactions.writer != *writer || whole_offset < end_offset
                 }
@@ -366,6 +402,9 @@ impl Shard {
                 is_applied = position.transactions.whole_offset < position.transactions.end_offset;
             }
             CopyStep::SetOffsetsError { error } => position.offsets_error = error,
+            CopyStep::FinishKeyComparison { stale_offset } => {
+                record_key_comparison(&mut position, expected_offset, stale_offset);
+            }
             CopyStep::Append(report) => {
                 position.stop_reason = check_recovery(&position, &report)
                     .or_else(|| check_tombstones(&position, &report, expected_offset, time_ms));
@@ -373,7 +412,7 @@ impl Shard {
                 if is_applied {
                     let end_offset = self.append_copies(log_id, batches, time_ms, on_change);
                     record_compaction(&mut position, &report, expected_offset..end_offset);
-                    record_accepted_loss(&mut position, &report, time_ms);
+                    record_accepted_loss(&mut position, &report, end_offset, time_ms);
                     // A process of release 0.4 sends no details, also after another process has.
                     let has_transactions = match &report.details {
                         Some(details) => details.has_transactions,

@@ -314,3 +314,32 @@ fn link_counts_records_without_details_as_transactional_once_it_has_had_details(
         assert_eq!(shard.get_copy().position.transactions.end_offset, expected_end_offset);
     }
 }
+
+#[test]
+fn link_needs_a_key_comparison_after_holes_until_one_passes_or_the_loss_is_accepted() {
+    let mut shard = LinkedShard::new();
+    let details = Some(ReadDetails { needs_key_comparison: true, ..Default::default() });
+    let append = CopyStep::Append(SourceReport { details, ..Default::default() });
+    let finish = |stale_offset| CopyStep::FinishKeyComparison { stale_offset };
+    let resume = |accepts_data_loss| CopyStep::Resume { accepts_data_loss };
+    for (offset, step, expected_offsets, is_stopped) in [
+        (0, append.clone(), None, false),
+        (1, append.clone(), Some(1..2), false),
+        (2, append.clone(), Some(1..3), false),
+        (2, finish(None), Some(2..3), false),
+        (3, finish(Some(0)), Some(2..3), true),
+        (3, resume(false), Some(2..3), false),
+        (3, finish(Some(0)), Some(2..3), true),
+        (3, resume(true), Some(2..3), false),
+        (3, finish(Some(0)), Some(2..3), false),
+        (3, append.clone(), None, false),
+        (4, append, Some(4..5), false),
+        (5, finish(Some(3)), Some(4..5), false),
+        (5, finish(None), None, false),
+    ] {
+        shard.apply_step(offset, step.clone());
+        let position = shard.get_copy().position;
+        let actual = (position.compaction.uncompared_offsets, position.stop_reason.is_some());
+        assert_eq!(actual, (expected_offsets, is_stopped), "{offset}, {step:?}");
+    }
+}

@@ -151,6 +151,7 @@ fn validate_change(change: &CopyChange) -> Result<(CopyItem, Vec<Bytes>)> {
         | CopyStep::ConfirmTransactions
         | CopyStep::SetSample(_)
         | CopyStep::SetWriter { .. }
+        | CopyStep::FinishKeyComparison { .. }
         | CopyStep::SetOffsetsError { error: None } => batches.is_empty(),
     };
     if !is_valid {

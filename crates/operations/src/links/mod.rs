@@ -80,11 +80,12 @@ async fn dispatch_request(
             let process_ids = operations.link_processes.register_process(name, *process_id);
             LinkResponse::RegisterProcess(process_ids)
         }
-        LinkRequest::GetCopies { partition_ids } => {
+        LinkRequest::GetCopies { partition_ids, includes_details } => {
             let class = TrafficClass::Production;
             let mut states = read_copies(cluster, class, partition_ids, READ_TIMEOUT).await;
-            for position in states.iter_mut().flatten().map(|state| &mut state.position) {
-                position.first_copy_end_offset = 0;
+            for state in states.iter_mut().flatten().filter(|_| !includes_details) {
+                let position = &mut state.position;
+                (state.max_trimmed_time_ms, position.first_copy_end_offset) = (None, 0);
                 (position.compaction, position.transactions, position.offsets_error) =
                     Default::default();
             }
