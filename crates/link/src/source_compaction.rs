@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use forklog_api::{
-    AdminErrorKind, AdminRequest, CopyOrigin, CopyState, FORK_PROMOTE_ENABLE, LinkState,
-    LinkedPartitionId, PartitionOffsets, SourceReport, execute_admin,
+    AdminErrorKind, AdminRequest, CopyOrigin, CopyState, FORK_PROMOTE_ENABLE, Link, LinkState,
+    LinkedPartitionId, LinkedTopic, PartitionOffsets, SourceReport, execute_admin,
 };
 use forklog_client::{Client, ClientError, Result};
 use futures::StreamExt;
@@ -84,6 +84,11 @@ pub(crate) async fn describe_partitions(
     }
 }
 
+fn find_linked_topic<'a>(links: &'a [Link], name: &str) -> Option<(&'a Link, &'a LinkedTopic)> {
+    let mut topics = links.iter().flat_map(|link| link.topics.iter().map(move |t| (link, t)));
+    topics.find(|(_, topic)| topic.source.name == name)
+}
+
 /// Describes the partitions of a source of release 0.4, which reports no horizon, and shows its links
 /// only to an administrator. Any record that such a link has copied can be of an unconfirmed transaction.
 async fn describe_old_partitions(
@@ -97,8 +102,7 @@ async fn describe_old_partitions(
         Err(ClientError::Admin(error)) if error.kind == AdminErrorKind::Forbidden => Vec::new(),
         result => result?,
     };
-    let mut topics = links.iter().flat_map(|link| link.topics.iter().map(move |t| (link, t)));
-    let Some((link, topic)) = topics.find(|(_, topic)| topic.source.name == name) else {
+    let Some((link, topic)) = find_linked_topic(&links, name) else {
         return Ok(partitions);
     };
     let create_id = |&partition| LinkedPartitionId { topic_id: topic.topic_id, partition };
