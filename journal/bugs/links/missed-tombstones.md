@@ -40,7 +40,8 @@ The prototype did not cover Kafka, a source that also deletes by retention, a co
 a start without holes reads nothing, and a cut-over waits for it. The comparison merges both partitions by offset, and holds only the keys whose value the source has removed, at most 8 million in a pass.
 The aborts of release 0.4 are no holes under `read_uncommitted`, so they cause no comparison. Comparing before each append was rejected by reasoning: a first copy could then advance by one fetch for each comparison.
 
-MEASUREMENT
+One run had a source of release 0.4 with 200,000 keys of 250 bytes, a pass every few seconds, and transactions of updates and tombstones, a fifth of them aborted. The link was killed four times for 6 s, and kept following.
+Then one key was purged. The cut-over copied the rest, compared the keys and failed for that key, all in 1.2 s, with debug builds on a loaded host. No real Kafka broker was run.
 
 **What remains.**
 
