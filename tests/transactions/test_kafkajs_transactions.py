@@ -12,6 +12,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from confluent_kafka import TopicPartition
@@ -22,7 +23,7 @@ from support.http import HttpClient
 from support.links import read_contents
 from support.ports import parse_address
 from support.proxy import HookProxy, add_length
-from support.raw import RawClient, build_metadata, retry_request
+from support.raw import Connection, RawClient, build_metadata, retry_request
 from support.tcp_proxy import Link
 from support.transactions import open_consumer, read_committed, start_producer
 from support.waiting import TIMEOUT_S, wait_until
@@ -58,6 +59,10 @@ RunSteps = Callable[..., list[str]]
 pytestmark = pytest.mark.skipif(
     not (CLIENT_DIRECTORY / "node_modules").exists(), reason="scripts/test installs kafkajs"
 )
+
+
+class RefusedCommitError(Exception):
+    """The commit of a whole transaction has failed with INVALID_TXN_STATE, and stored no record."""
 
 
 @pytest.fixture
@@ -434,6 +439,60 @@ class TestIdleClose:
         assert run_steps(*steps) == ["ok"] * len(steps)
 
 
+class TestReturnedCoordinator:
+    """The leader of the only shard coordinates all transactions."""
+
+    @pytest.fixture
+    def cluster(self, tmp_path: Path, name: str) -> Iterator[Cluster]:
+        with run_cluster(tmp_path, ["initial_shard_count=1"]) as cluster:
+            cluster.create_topic(name, 2)
+            cluster.wait_until_healthy()
+            yield cluster
+
+    def test_transactions_of_another_coordinator_fail_no_commit(
+        self, cluster: Cluster, name: str, run_steps: RunSteps
+    ) -> None:
+        def read_metadata(node_id: int) -> Any:
+            with contextlib.closing(Connection(cluster.nodes[node_id].kafka_address)) as node:
+                return node.call(build_metadata(name))
+
+        def find_leader(live_ids: set[int]) -> int | None:
+            """Returns `None` unless all of `live_ids` name only those brokers, and one leader."""
+            with contextlib.suppress(AssertionError, IndexError, OSError):
+                responses = [read_metadata(node_id) for node_id in live_ids]
+                leader_ids = {item.topics[0].partitions[0].leader_id for item in responses}
+                if len(leader_ids) == 1 and all(
+                    {broker.node_id for broker in item.brokers} == live_ids for item in responses
+                ):
+                    return leader_ids.pop()
+            return None
+
+        def commit_transaction() -> None:
+            steps = ["next.connect()", "next.transaction().then((begun) => (transaction = begun))"]
+            steps += [format_keyed_send("order", [0]), "transaction.commit()", "next.disconnect()"]
+            assert run_steps(*steps) == ["ok"] * len(steps)
+
+        def wait_for_successor() -> int:
+            return wait_until(lambda: {find_leader(other_ids)} & other_ids, "a successor").pop()
+
+        preferred_id = read_metadata(1).topics[0].partitions[0].replica_nodes[0]
+        other_ids, successor_ids = cluster.nodes.keys() - {preferred_id}, []
+        brokers = cluster.get_bootstrap_servers(other_ids).split(",")
+        config = json.dumps({"brokers": brokers, "logLevel": 0})
+        producer = f"new Kafka({config}).producer({{ transactionalId: topic }})"
+        assert run_steps(f"Promise.resolve(globalThis.next = {producer})") == ["ok"]
+        while len(successor_ids) == len(set(successor_ids)):
+            if successor_ids:
+                cluster.restart_nodes([preferred_id])
+                wait_until(lambda: find_leader(set(cluster.nodes)) == preferred_id, "its return")
+                commit_transaction()
+            cluster.stop_nodes([preferred_id])
+            successor_ids.append(wait_for_successor())
+            commit_transaction()
+        cluster.restart_nodes([preferred_id])
+        assert read_committed(cluster, name) == [b"order"] * (2 * len(successor_ids) - 1)
+
+
 class TestHandover:
     """Each of four nodes leads one partition."""
 
@@ -479,15 +538,18 @@ class TestHandover:
         contents = read_contents(cluster, name).items()
         return sorted(index for (index, _), fields in contents if value in fields)
 
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+    @pytest.mark.xfail(strict=True, raises=RefusedCommitError, reason="docs/known-issues.md")
     @pytest.mark.parametrize("partitions", [[0], [0, 1]])
     def test_commit_succeeds_on_a_new_connection(
         self, cluster: Cluster, name: str, run_steps: RunSteps, partitions: list[int]
     ) -> None:
         assert run_steps("begin()", format_keyed_send("first", partitions)) == ["ok", "ok"]
         assert run_steps("producer.disconnect()", "producer.connect()") == ["ok", "ok"]
-        assert run_steps("transaction.commit()") == ["ok"]
-        assert self.list_committed_partitions(cluster, name, b"first") == partitions
+        results = run_steps("transaction.commit()")
+        committed = self.list_committed_partitions(cluster, name, b"first")
+        if (results, committed) == (["INVALID_TXN_STATE"], []):
+            raise RefusedCommitError
+        assert (results, committed) == (["ok"], partitions)
 
     def test_commit_to_a_sole_partition_succeeds_on_a_new_connection(
         self, cluster: Cluster, run_steps: RunSteps

@@ -72,7 +72,7 @@ pub(crate) async fn find_coordinator(
         let key_hash = authorize_name(client, request.key_type, &name).await;
         let entry = describe_coordinator(client, key_hash);
         if request.key_type == TRANSACTION_KEY_TYPE && entry.error_code == 0 {
-            record_lookup(client, version, &name);
+            record_lookup(client, version, &name, entry.node_id.0.cast_unsigned());
         }
         entries.push(entry.with_key(name));
     }

@@ -1,9 +1,10 @@
 //! Detects a request of kafkajs that was lost with a connection to the coordinator.
 //!
 //! kafkajs looks up its coordinator before each request. After an idle close or a `disconnect`, the new
-//! connection therefore carries a request for each lookup since the previous one's last checkpoint.
+//! connection therefore carries a request for each lookup that has named its node since the last checkpoint.
 
 use forklog_cluster::{ClientRoutes, LookupKey, ProducerEvent, TrafficClass};
+use forklog_core::NodeId;
 use forklog_core::shard::{ProducerEpoch, Transaction};
 use tokio::time::Instant;
 
@@ -12,19 +13,27 @@ use crate::client::Client;
 
 const KAFKAJS_FIND_COORDINATOR_VERSION: i16 = 2;
 
-fn create_lookup_key(client: &Client, transactional_id: &str) -> LookupKey {
+/// A node has no checkpoint of the requests to another coordinator, so each has its own lookups.
+fn create_lookup_key(client: &Client, transactional_id: &str, coordinator_id: NodeId) -> LookupKey {
     // A branch has its owner's `key`, but its own transactional IDs.
-    let name = format!("{} {transactional_id}", client.principal.get_group_namespace());
+    let name =
+        format!("{coordinator_id} {} {transactional_id}", client.principal.get_group_namespace());
     LookupKey::new(client.principal.is_agent(), client.principal.key, &name)
 }
 
-/// Call it before a FindCoordinator response that names the coordinator of `transactional_id`.
-pub(crate) fn record_lookup(client: &Client, version: i16, transactional_id: &str) {
+/// Call it before a FindCoordinator response that names `node_id` for `transactional_id`.
+pub(crate) fn record_lookup(
+    client: &Client,
+    version: i16,
+    transactional_id: &str,
+    node_id: NodeId,
+) {
     if version == KAFKAJS_FIND_COORDINATOR_VERSION && client.profile.may_be_kafkajs() {
-        client
-            .access
-            .cluster
-            .record_coordinator_lookup(create_lookup_key(client, transactional_id));
+        client.access.cluster.record_coordinator_lookup(create_lookup_key(
+            client,
+            transactional_id,
+            node_id,
+        ));
     }
 }
 
@@ -66,9 +75,10 @@ impl RequestCounter {
     ) -> Option<Instant> {
         let (_, time) =
             self.checkpoint.filter(|(producer, _)| *producer == transaction.get_producer())?;
-        let key = create_lookup_key(client, &transaction.key.transactional_id);
-        let lookup_count =
-            client.access.cluster.count_coordinator_lookups((routes, class), key, time).await;
+        let cluster = &client.access.cluster;
+        let key =
+            create_lookup_key(client, &transaction.key.transactional_id, cluster.config.node_id);
+        let lookup_count = cluster.count_coordinator_lookups((routes, class), key, time).await;
         (lookup_count > self.request_count).then_some(time)
     }
 }
