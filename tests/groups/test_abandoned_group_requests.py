@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 from kafka.protocol.admin import DeleteGroupsRequest
-from kafka.protocol.consumer import OffsetCommitRequest
+from kafka.protocol.consumer import OffsetCommitRequest, OffsetDeleteRequest
 from kafka.protocol.metadata import ApiVersionsRequest, FindCoordinatorRequest
 
 from support.clients import ConfluentClient
@@ -17,6 +17,7 @@ from support.raw import Connection, retry_request
 from support.waiting import wait_until
 
 COORDINATOR_LOAD_IN_PROGRESS = 14
+COORDINATOR_NOT_AVAILABLE = 15
 REPLAY_NODE_ID = 4
 
 
@@ -29,6 +30,16 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 def find_coordinator(cluster: Cluster, client_id: str, group_id: str) -> Any:
     with contextlib.closing(Connection(cluster.storage_nodes[1].kafka_address, client_id)) as node:
         return retry_request(lambda: node.call(FindCoordinatorRequest(version=3, key=group_id)))
+
+
+def find_coordinator_address(cluster: Cluster, client_id: str, group_id: str) -> str:
+    if client_id == "agent-1":
+        wait_until(
+            lambda: find_coordinator(cluster, client_id, group_id).node_id == REPLAY_NODE_ID,
+            "the replay node to be the coordinator",
+        )
+    coordinator = find_coordinator(cluster, client_id, group_id)
+    return f"{coordinator.host}:{coordinator.port}"
 
 
 def commit_offset(connection: Connection, name: str) -> None:
@@ -47,17 +58,10 @@ def test_deletion_undoes_a_later_commit_only_if_its_sender_still_waits(
     cluster: Cluster, confluent: ConfluentClient, name: str, client_id: str
 ) -> None:
     confluent.create_topic(name, 1)
-    if client_id == "agent-1":
-        wait_until(
-            lambda: find_coordinator(cluster, client_id, name).node_id == REPLAY_NODE_ID,
-            "the replay node to be the coordinator",
-        )
-    coordinator = find_coordinator(cluster, client_id, name)
+    address = find_coordinator_address(cluster, client_id, name)
     with contextlib.ExitStack() as stack:
         consumer, abandoning, waiting = (
-            stack.enter_context(
-                contextlib.closing(Connection(f"{coordinator.host}:{coordinator.port}", client_id))
-            )
+            stack.enter_context(contextlib.closing(Connection(address, client_id)))
             for _ in range(3)
         )
         commit_offset(consumer, name)
@@ -104,3 +108,48 @@ def test_deletion_by_franz_go_is_refused_once_after_a_later_commit(
     cluster: Cluster, confluent: ConfluentClient, name: str
 ) -> None:
     check_deletion_is_refused_once(cluster, confluent, name, "kgo", "v1.22.5")
+
+
+@pytest.mark.parametrize("client_id", ["service", "agent-1"])
+@pytest.mark.parametrize(
+    ("software_name", "version", "expected_codes"),
+    [
+        ("kgo", "v1.22.4", [COORDINATOR_LOAD_IN_PROGRESS, None]),
+        ("sarama", "v1.45.0", [COORDINATOR_NOT_AVAILABLE] * 2),
+        ("sarama", "v1.44.0", [0, 0]),
+    ],
+)
+def test_go_client_gets_only_the_refusals_that_it_retries(
+    cluster: Cluster,
+    confluent: ConfluentClient,
+    name: str,
+    client_id: str,
+    software_name: str,
+    version: str,
+    expected_codes: list[int | None],
+) -> None:
+    """`expected_codes` are those of DeleteGroups and OffsetDelete. `None` is a close."""
+    confluent.create_topic(name, 1)
+    address = find_coordinator_address(cluster, client_id, name)
+    topic_type = OffsetDeleteRequest.OffsetDeleteRequestTopic
+    partitions = [topic_type.OffsetDeleteRequestPartition(partition_index=0)]
+    topics = [topic_type(name=name, partitions=partitions)]
+    offset_deletion = OffsetDeleteRequest(version=0, group_id=name, topics=topics)
+    deletion = DeleteGroupsRequest(version=1, groups_names=[name])
+    with (
+        contextlib.closing(Connection(address, client_id)) as consumer,
+        contextlib.closing(Connection(address, client_id)) as admin,
+    ):
+        commit_offset(consumer, name)
+        software = {"client_software_name": software_name, "client_software_version": version}
+        admin.call(ApiVersionsRequest(version=3, **software))
+        commit_offset(consumer, name)
+        assert admin.call(deletion).results[0].error_code == expected_codes[0]
+        if expected_codes[0]:
+            retry_request(lambda: admin.call(deletion).results[0])
+        commit_offset(consumer, name)
+        if expected_codes[1] is None:
+            admin.send_requests(offset_deletion)
+            assert admin.receive_frame() is None
+        else:
+            assert admin.call(offset_deletion).error_code == expected_codes[1]

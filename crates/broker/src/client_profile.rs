@@ -32,6 +32,8 @@ const MIN_EPOCH_BUMP_LIBRDKAFKA_VERSION: (u32, u32) = (2, 0);
 const FRANZ_GO_NAME: &str = "kgo";
 /// Earlier releases send OffsetDelete once, whatever the error.
 const MIN_RETRYING_FRANZ_GO_VERSION: (u32, u32, u32) = (1, 22, 5);
+/// The admin client of earlier releases sends each group request once, whatever the error.
+const MIN_RETRYING_SARAMA_VERSION: (u32, u32, u32) = (1, 45, 0);
 
 /// The libraries whose handling of sequences needs rules of its own.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -92,6 +94,8 @@ pub(crate) struct ClientProfile {
     librdkafka_version: Option<(u32, u32)>,
     /// Likewise.
     franz_go_version: Option<(u32, u32, u32)>,
+    /// Likewise.
+    sarama_version: Option<(u32, u32, u32)>,
     /// Both `forklog-client` and aiokafka begin with ApiVersions 0.
     has_api_versions_0: bool,
     is_forklog_client: bool,
@@ -106,6 +110,8 @@ impl ClientProfile {
         self.librdkafka_version =
             parse_librdkafka_version(version).filter(|_| self.library == ClientLibrary::Librdkafka);
         self.franz_go_version = parse_go_module_version(version).filter(|_| name == FRANZ_GO_NAME);
+        self.sarama_version =
+            parse_go_module_version(version).filter(|_| self.library == ClientLibrary::Sarama);
         self.has_software_name = !name.is_empty();
         self.is_kafka_python =
             name == "kafka-python" || client_id.starts_with(KAFKA_PYTHON_PRODUCER_PREFIX);
@@ -153,6 +159,26 @@ impl ClientProfile {
         self.is_forklog_client
             || self.library == ClientLibrary::Java
             || self.franz_go_version >= Some(MIN_RETRYING_FRANZ_GO_VERSION)
+    }
+
+    /// Whether it repeats at least a refused request with this `key`.
+    ///
+    /// sarama's offset manager does not, and reports no error. Its OffsetCommit equals the admin client's.
+    pub fn retries_group_request(&self, key: ApiKey) -> bool {
+        let is_franz_go = self.franz_go_version.is_some();
+        let is_sarama = self.sarama_version >= Some(MIN_RETRYING_SARAMA_VERSION);
+        match key {
+            ApiKey::DeleteGroups | ApiKey::OffsetDelete | ApiKey::LeaveGroup => {
+                is_franz_go || is_sarama
+            }
+            ApiKey::OffsetCommit => is_franz_go,
+            _ => false,
+        }
+    }
+
+    /// Whether it repeats OffsetDelete after a closed connection, and after no error.
+    pub fn retries_offset_deletion_only_after_close(&self) -> bool {
+        self.franz_go_version.is_some_and(|version| version < MIN_RETRYING_FRANZ_GO_VERSION)
     }
 
     /// Whether the client looks up the address of a leader that a Fetch response names without one.

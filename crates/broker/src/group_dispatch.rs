@@ -1,11 +1,13 @@
 //! Passes a connection's group request to this node's coordinator, or to the proxy.
 
+use std::any::Any;
 use std::io;
 use std::sync::Arc;
 
 use forklog_access::OriginTracker;
 use forklog_groups::{ConnectionFlag, ConnectionFlags};
-use forklog_kafka::protocol::messages::ApiKey;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::{ApiKey, OffsetDeleteResponse};
 
 use crate::broker_aliases::check_group_listing;
 use crate::client::Client;
@@ -23,11 +25,28 @@ pub(crate) fn prepare_group_request(
     if client.profile.retries_group_refusals() {
         connection_flags.set_flag(ConnectionFlag::RetriesRefusals);
     }
+    let is_retried = client.profile.retries_group_request(key);
+    connection_flags.update_flag(ConnectionFlag::RetriesRequest, is_retried);
+    connection_flags.update_flag(
+        ConnectionFlag::RetriesUnavailableCoordinator,
+        is_retried && client.profile.get_library() == ClientLibrary::Sarama,
+    );
     if key == ApiKey::ListGroups {
         check_group_listing(client)?;
         check_broker_list(client)?;
     }
     Ok(())
+}
+
+/// Fails, and so closes the connection, if `response` is a refusal that the client would not retry.
+pub(crate) fn check_group_response(client: &Client, response: &dyn Any) -> io::Result<()> {
+    let is_refusal = (response.downcast_ref::<OffsetDeleteResponse>()).is_some_and(|response| {
+        response.error_code == ResponseError::CoordinatorLoadInProgress.code()
+    });
+    match is_refusal && client.profile.retries_offset_deletion_only_after_close() {
+        true => Err(io::Error::other("the client must repeat its OffsetDelete request")),
+        false => Ok(()),
+    }
 }
 
 pub(crate) async fn answer_group_request<R: ProxiedRequest>(

@@ -13,8 +13,8 @@ use uuid::Uuid;
 
 use crate::limits::MAX_CLIENT_ID_BYTES;
 use crate::{
-    CommittedOffset, ConnectionFlags, GroupCommand, GroupKey, GroupQuota, GroupStore, LogEpoch,
-    PartitionId, SendOrigin, StoredGroup,
+    CommittedOffset, ConnectionFlag, ConnectionFlags, GroupCommand, GroupKey, GroupQuota,
+    GroupStore, LogEpoch, PartitionId, SendOrigin, StoredGroup,
 };
 
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -98,7 +98,17 @@ pub struct RequestContext<P = ()> {
 impl<P> RequestContext<P> {
     /// Whether a wrong refusal harms no waiting sender.
     pub(crate) fn tolerates_refusal(&self) -> bool {
-        self.retries_refusals || self.origin.is_abandoned
+        self.retries_refusals
+            || self.origin.is_abandoned
+            || self.connection_flags.has_flag(ConnectionFlag::RetriesRequest)
+    }
+
+    /// Returns the error for a late request, in place of `default_error`.
+    pub(crate) fn select_refusal(&self, default_error: ResponseError) -> ResponseError {
+        match self.connection_flags.has_flag(ConnectionFlag::RetriesUnavailableCoordinator) {
+            true => ResponseError::CoordinatorNotAvailable,
+            false => default_error,
+        }
     }
 
     pub(crate) fn get_stored_client_id(&self) -> &str {

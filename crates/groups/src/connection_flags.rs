@@ -11,6 +11,11 @@ pub enum ConnectionFlag {
     RetriesRefusals,
     /// See [`crate::SendOrigin::is_abandoned`].
     Closed,
+    /// Like `RetriesRefusals`, for only the current request.
+    RetriesRequest,
+    /// The current request's refusal must be COORDINATOR_NOT_AVAILABLE. sarama repeats a request after
+    /// COORDINATOR_LOAD_IN_PROGRESS only from 1.62.
+    RetriesUnavailableCoordinator,
 }
 
 impl ConnectionFlag {
@@ -18,6 +23,8 @@ impl ConnectionFlag {
         compute_hash(match self {
             Self::RetriesRefusals => "/retries-refusals",
             Self::Closed => "/closed",
+            Self::RetriesRequest => "/retries-request",
+            Self::RetriesUnavailableCoordinator => "/retries-unavailable-coordinator",
         })
     }
 }
@@ -74,6 +81,13 @@ impl ConnectionFlags {
 
     pub fn set_flag(&self, flag: ConnectionFlag) {
         self.0.lock().insert(flag.compute_key(), u64::MAX);
+    }
+
+    pub fn update_flag(&self, flag: ConnectionFlag, is_set: bool) {
+        match is_set {
+            true => self.set_flag(flag),
+            false => _ = self.0.lock().remove(&flag.compute_key()),
+        }
     }
 
     pub fn has_flag(&self, flag: ConnectionFlag) -> bool {

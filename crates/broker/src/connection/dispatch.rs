@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::{Connection, Outcome};
 use crate::decoding::create_protocol_error;
 use crate::discovery::{check_coordinator_lookup, check_discovery, check_lookup_route};
-use crate::group_dispatch::{answer_group_request, prepare_group_request};
+use crate::group_dispatch::{answer_group_request, check_group_response, prepare_group_request};
 use crate::group_requests::match_group_request;
 use crate::link_requests::handle_link_request;
 use crate::named_controller::infer_named_controller;
@@ -230,8 +230,10 @@ impl Connection {
                 let request: $request = self.decode_call(key, version, body).await?;
                 let Self { client, group_flags, reader, output, .. } = self;
                 let tracker = &mut reader.origin_tracker;
-                let response = answer_group_request(client, group_flags, tracker, version, request);
-                output.push_response(header, &response.await)
+                let response =
+                    answer_group_request(client, group_flags, tracker, version, request).await;
+                check_group_response(client, &response)?;
+                output.push_response(header, &response)
             }};
         }
         match_group_request!(key, respond, unreachable!("{key:?} is advertised without a handler"))

@@ -87,7 +87,9 @@ impl<B: GroupBackend> Coordinator<B> {
         let is_stored = shard.read_header(&key).await?.is_some();
         let commit = shard.lock_table(|table, _| {
             let effects = RequestEffects::for_group_deletion(&key, context.tolerates_refusal());
-            shard.admit_request(context.origin, &effects)?;
+            shard
+                .admit_request(context.origin, &effects)
+                .map_err(|error| context.select_refusal(error))?;
             if table.get_scopes(&key).list_active().next().is_some() {
                 Err(ResponseError::NonEmptyGroup)
             } else if is_stored {

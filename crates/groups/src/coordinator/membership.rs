@@ -221,7 +221,9 @@ impl<B: GroupBackend> Coordinator<B> {
                             find_instances(table, &key, id).map(move |(scope, _)| (scope, id))
                         });
                     let effects = RequestEffects::for_instance_removal(&key, instances);
-                    shard.admit_request(context.origin, &effects)?;
+                    shard
+                        .admit_request(context.origin, &effects)
+                        .map_err(|error| context.select_refusal(error))?;
                 }
                 let responses = request.members.into_iter().map(|member| {
                     let instance_id = member.group_instance_id.as_deref();

@@ -441,7 +441,9 @@ impl<B: GroupBackend> Coordinator<B> {
             context.tolerates_refusal(),
         );
         let (commit, topics) = shard.lock_table(|table, _| {
-            shard.admit_request(context.origin, &effects)?;
+            shard
+                .admit_request(context.origin, &effects)
+                .map_err(|error| context.select_refusal(error))?;
             let list_groups = || table.get_scopes(&key).list_active().map(|(_, group)| group);
             if stored_group.is_none() && list_groups().next().is_none() {
                 return Err(ResponseError::GroupIdNotFound);
