@@ -115,7 +115,7 @@ def test_deletion_by_franz_go_is_refused_once_after_a_later_commit(
     ("software_name", "version", "expected_codes"),
     [
         ("kgo", "v1.22.4", [COORDINATOR_LOAD_IN_PROGRESS, None]),
-        ("sarama", "v1.45.0", [COORDINATOR_NOT_AVAILABLE] * 2),
+        ("sarama", "v1.47.0", [COORDINATOR_NOT_AVAILABLE] * 2),
         ("sarama", "v1.44.0", [0, 0]),
     ],
 )

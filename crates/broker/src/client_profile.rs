@@ -32,8 +32,8 @@ const MIN_EPOCH_BUMP_LIBRDKAFKA_VERSION: (u32, u32) = (2, 0);
 const FRANZ_GO_NAME: &str = "kgo";
 /// Earlier releases send OffsetDelete once, whatever the error.
 const MIN_RETRYING_FRANZ_GO_VERSION: (u32, u32, u32) = (1, 22, 5);
-/// The admin client of earlier releases sends each group request once, whatever the error.
-const MIN_RETRYING_SARAMA_VERSION: (u32, u32, u32) = (1, 45, 0);
+/// Its admin client repeats group requests from 1.45, but names the application's version until 1.47.
+const MIN_RETRYING_SARAMA_VERSION: (u32, u32, u32) = (1, 47, 0);
 
 /// The libraries whose handling of sequences needs rules of its own.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -108,7 +108,7 @@ The proof does not cover a client that is identifiable and repeats. These cases 
 | Idempotent batches of sarama 1.22 with its default client ID; appends of Go clients with a software name and without idempotence | Not built. The latter need the close, and their retries can be turned off too. |
 | Appends of kafka-python without idempotence | A close some time after the last response, with no request served meanwhile, was not tried. |
 | Pipelined config changes | kafkajs repeats them, and Go clients were not measured. |
-| A group's deletion or reset by sarama, or by franz-go before 1.22.5 (`late_deletion_erases_commit`) | See below. |
+| A reset by sarama, and a deletion by a sarama that names no version of its own (`late_deletion_erases_commit`) | See below. |
 
 ## Go clients
 
@@ -121,7 +121,37 @@ So it now gets Java's rule (`test_deletion_by_franz_go_is_refused_once_after_a_l
 | 1.22.5 | 0 of 12 | 0 of 12 | 290 |
 | 1.22.4 | 12 of 12 | 0 of 12 | 13 |
 
-The rest is from their sources, and was not measured. Earlier releases of franz-go send OffsetDelete once. sarama's admin client repeats that error only from 1.62.0, and its offset manager ignores a commit's refusal without an error until its next flush.
-Both need a rule for each kind of request, while a connection has one flag, which replay nodes forward. That was not built.
+**sarama and earlier releases of franz-go** need a rule for each kind of request. A proxy answered a request with each of 134 error codes, and closed its connection once:
 
-**Cost.** Such a call of franz-go waits for one retry backoff after a commit that follows its connection's last response.
+| Client and request | Repeated after |
+| --- | --- |
+| sarama 1.44.0, DeleteGroups | Nothing |
+| sarama 1.46.0, DeleteGroups | `COORDINATOR_NOT_AVAILABLE`, `NOT_COORDINATOR`, the close |
+| sarama 1.62.0, OffsetCommit of its offset manager | Nothing |
+| franz-go 1.22.4, OffsetDelete | The close |
+
+**Fix.** Two connection flags describe only the current request: whether its sender repeats it, and whether that needs `COORDINATOR_NOT_AVAILABLE`. Replay nodes forward them like the others, so no format changes.
+An OffsetDelete of an earlier franz-go is refused by closing its connection. The real clients ran on their defaults against three nodes, with one late and one timely call of each kind that they have.
+Each followed a member's commit or join.
+
+| Client | Late requests that undid the change, before and after the fix | Failed timely calls after it |
+| --- | --- | --- |
+| franz-go 1.12.0, 1.18.1 and 1.22.4: all four calls | 12, 0 of 12 | 0 of 12 |
+| sarama 1.61.1 and 1.62.0: both deletions, and the removal | 6, 0 of 6 | 0 of 6 |
+| sarama 1.47.0: DeleteGroups | Not run, 0 of 1 | 0 of 1 |
+| sarama 1.44.0, 1.45.0 and 1.46.0: DeleteGroups | 3, 3 of 3 | 0 of 3 |
+| sarama 1.61.1 and 1.62.0: a reset by the admin client, and one by the offset manager | 4, 4 of 4 | 0 of 4 |
+
+**Test.** `test_go_client_gets_only_the_refusals_that_it_retries` in `tests/groups/test_abandoned_group_requests.py`. Its four cases with a refusal fail without the fix.
+
+**Failed attempt: sarama's resets.** A proxy named franz-go 1.22.5 in the handshake of sarama 1.62.0, which selects the strict rule for every request. Both late resets were then refused.
+But in a run without a fault, the offset manager's `ResetOffset` and `Commit` stored nothing and returned no error. That is a silent loss in plain use, which is worse than the bug.
+
+The admin client's `AlterConsumerGroupOffsets` does repeat a refusal, but no node can select it. Its request and the offset manager's were equal byte for byte, apart from the correlation ID, and both can use one connection.
+So histories 1 and 2 above hold with the offset manager as the sender of 1, and either as that of 2. A preceding OffsetFetch does not separate them: the offset manager sends none after a reconnection,
+and an admin client can list the offsets first. No second person has reviewed this argument, so it stays a known issue.
+
+**Earlier sarama.** Up to 1.44 it repeats nothing, so the proof above applies. 1.45 and 1.46 repeat, but name the version of the application instead of their own, as 1.44 does, or `dev`. A build without module versions names `dev` too.
+
+**Cost.** Such a call waits for one retry backoff after a commit that follows its connection's last response: about 0.1 s for sarama, and 0.25 s or more for franz-go. The close also ends that connection's other requests, which franz-go repeats.
+By reasoning, an application whose own version is 1.47 or higher, with sarama 1.44 or earlier, can be taken for a later sarama. It then gets the refusal as an error.

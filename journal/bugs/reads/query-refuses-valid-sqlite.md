@@ -13,4 +13,5 @@
 
 **What remains.** Such a name can get "no such column" if the subquery itself also has it in quotes: unlike a column's name, an alias is visible inside the subquery, and could change its result.
 The expected failure is `subquery_can_use_the_name_of_its_own_unaliased_column`.
-A column list around the subquery would hide the name, but needs the names of all its columns, including those of `*`. That was not attempted.
+A column list around the subquery would hide the name, but needs the names of all its columns, including those of `*`. That was not built.
+SQLite reports those names only for a subquery that can be prepared alone, which a correlated one cannot. A generated alias instead needs each outer reference resolved, and the planner resolves no names.

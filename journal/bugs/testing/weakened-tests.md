@@ -18,6 +18,8 @@ The runs were on 32 cores with a load of 80 to 170.
 The power-loss test was also run against a build whose WAL reported each commit before its sync, with three power losses in a run instead of today's four.
 It found lost records in 3 of 3 runs on three nodes, and in 2 of 3 on one. Only the last commit before each power loss is exposed, and it may hold no record.
 
+The expected failure of `test_commit_succeeds_on_a_new_connection` also accepted a commit without its record. It now accepts only `INVALID_TXN_STATE` with no record stored.
+
 ## Open
 
 | Gap | Fix to try |
@@ -26,7 +28,6 @@ It found lost records in 3 of 3 runs on three nodes, and in 2 of 3 on one. Only 
 | The test of name reuse on new connections accepts 3 refusals after 250 ms (`cebefc80`, `adb51fef`) | Date the backlog without a timer |
 | No test on real processes shows old nodes that cannot read the store and acknowledge records after a restore (`c9a8deef`). The simulator does | Add a script |
 | The tests of promotion jobs and of DeleteRecords on older connections went with their mechanisms (`a78d5822`, `ee510d40`) | Restore them with the fixes |
-| `test_commit_succeeds_on_a_new_connection[partitions0]` became an expected failure, which would also accept a commit without its record | Assert the records apart from the refusal |
 | `fork_tails_prolong_split` is deleted. No test bounds a split's pause at `max_split_tails`, or checks its default | Add a script at the default limit |
 | A `race` script passes whether or not its bug shows | Make the triggers deterministic |
 | 2,214 of 5,000 seeds are recorded, without the slowest. Random seeds move no `ctime` | Run them to the end |

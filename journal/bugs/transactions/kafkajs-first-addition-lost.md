@@ -29,10 +29,15 @@ plus 0.1% of the time until the commit. A coordinator that has moved, restarted 
 
 **Corrected.** A model-written tester's `branch_lookups_refuse_commit` showed that two branches of one owner shared their lookups, so one's commit refused the other's without a fault. The key now has the branch.
 
-**Open.** The same tester's `returned_coordinator_refuses_commit` is an expected failure. A coordinator that returns to a node has its old checkpoint there, and counts the lookups of transactions that another node coordinated.
-That refused 2 of 8 whole commits, in 2 of 2 runs. The fix to try is to ignore a checkpoint from before the node's present leadership.
+**Corrected again.** The same tester's `returned_coordinator_refuses_commit` showed that a coordinator that returns to a node has its old checkpoint there, and counted the lookups of transactions that another node had coordinated.
+That refused 2 of 8 whole commits, in 2 of 2 runs. The key now also has the node that the lookup has named, so a coordinator counts only its own. The script then had 8 of 8 commits.
+A first addition that was lost at a returned coordinator still refused its commit (2 of 2).
 
-**Tests.** `test_lookups_of_another_branch_refuse_no_commit_on_a_new_connection` fails without the correction. `test_lost_first_addition_fails_the_commit` in `tests/transactions/test_kafkajs_transactions.py`, whose four cases commit without the fix.
+Ignoring a checkpoint from before the present leadership was rejected, by reasoning: it would miss that loss, and also one after a re-election of the same node.
+Two cases remain, by reasoning. An addition that is lost at another coordinator is not counted, which an old checkpoint did by accident; a node without one has never counted it.
+And a request that was lost before the coordinator left can refuse the first commit after its return.
+
+**Tests.** `test_lookups_of_another_branch_refuse_no_commit_on_a_new_connection` and `test_transactions_of_another_coordinator_fail_no_commit` fail without the corrections. `test_lost_first_addition_fails_the_commit` in `tests/transactions/test_kafkajs_transactions.py`, whose four cases commit without the fix.
 `test_reconnection_between_transactions_fails_no_commit` and `test_idle_close_between_transactions_fails_no_commit` guard against needless refusals.
 
 **Cost.** A whole transaction is refused too after a lost first addition, unless its producer writes only to one topic with one partition.
