@@ -52,7 +52,6 @@ def test_transaction_with_a_recovered_participant_can_only_be_aborted(tmp_path: 
         assert values == [b"later"] * SHARD_COUNT * len(producers)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records(tmp_path: Path) -> None:
     def attempt_commit(producer: Producer, timeout_s: float) -> bool:
         """After a timeout, librdkafka continues the commit, and the next call waits for it."""

@@ -335,8 +335,8 @@ async fn wait_for_replicas(
     }
 }
 
-/// Prevents the commit of each open transaction that can lose a part. A stopped shard accepts no
-/// write, so a later transaction loses none. `intact_shard_ids` ascend, so a split's parent is first.
+/// Prevents a successful commit of each unfinished transaction that can lose a part. A stopped shard accepts
+/// no write, so a later transaction loses none. `intact_shard_ids` ascend, so a split's parent is first.
 async fn record_recovery(
     cluster: &Cluster,
     intact_shard_ids: Vec<ShardId>,

@@ -6,9 +6,19 @@
 After `cluster recover --accept-data-loss`, that call succeeded. Five records were committed, and the sixth did not exist. If the survivor has all records, the commit has all six.
 
 **Cause.** The coordinator's shard is intact, so it decides the commit at once, and repeats the markers until each participant has one. The recovery
-[marks only open transactions](open-transaction-commits-after-recovery.md), so the coordinator answers with a success once the recovered shard has its marker.
+[marked only open transactions](open-transaction-commits-after-recovery.md), so the coordinator answered with a success once the recovered shard had its marker.
 
-**Open.** No fix was attempted. The part that is committed cannot be withdrawn, but the producer need not be told that the transaction is whole. `RecordRecovery` could also mark each decided commit with a pending marker in
-a stopped shard. Its producer would then be fenced, with an unknown outcome, as that of a recovered coordinator is. That would also fence a commit that has lost nothing.
+**Fix.** The part that is committed cannot be withdrawn, so the producer is fenced, with an unknown outcome. `Recovered` would report an abort.
 
-**Test.** `test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records` is an expected failure.
+- `RecordRecovery` also marks each incomplete commit with a participant in a stopped shard, and the state machine fences its retries.
+- A request can be waiting for the markers while the mark is set. So the coordinator reads the mark again after them, under its lease or from a quorum. The mark is committed before the recovered shard accepts a marker.
+- With KIP-890, a retry has the previous epoch, and was answered without any check, also by a coordinator that was itself recovered. It is now fenced too.
+
+**Rejected,** by reasoning: waiting for the `Complete` command, which returns the mark. That adds a Raft round to each commit.
+
+**What remains.** A commit that was complete before the loss can still lose a part, [as any acknowledged record can](recovery-empties-split-partitions.md).
+
+**Tests.** `test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records` and `repeated_commit_is_fenced_after_a_forced_recovery`.
+
+**Cost.** Such a commit is fenced also if the survivor has lost nothing. Each commit takes one more read of its coordinator's shard, which needs no message while the lease is valid.
+A coordinator that loses its shard during the markers now answers `NOT_COORDINATOR`, and its successor answers the retry. Not measured. No format changes.

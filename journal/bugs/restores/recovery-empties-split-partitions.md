@@ -56,7 +56,7 @@ A restore loses no part, by reasoning: `check_one_time` accepts only a state tha
 - Refusing both histories. Unlike a complete transaction, a pending one is known if its coordinator survives. So this would refuse only recoveries with a decided commit that has a participant in a stopped shard.
   But the lost nodes never return, so those shards would stay stopped for good, and any producer that commits during the outage causes that state. It is no remedy. The recovery could list those transactions, and does not.
 - The response. The argument assumes that the commit was acknowledged, but the coordinator answers only after all markers. It also decides a commit after the loss, and the recovery marks only open transactions.
-  On six real nodes, [such a commit succeeded after the recovery, with 5 of its 6 records](pending-commit-succeeds-after-recovery.md). That is an open bug with a fix left to build.
+  On six real nodes, [such a commit succeeded after the recovery, with 5 of its 6 records](pending-commit-succeeds-after-recovery.md). Such a commit is now fenced.
 
 **Test.** `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent`, which asserted the loss before,
 `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor`, `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`,

@@ -242,6 +242,43 @@ fn only_a_forced_recovery_prevents_later_commits_of_an_epoch() {
 }
 
 #[test]
+fn repeated_commit_is_fenced_after_a_forced_recovery() {
+    for (has_epoch_per_transaction, is_participant_recovered) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let (mut cluster, key) = (Cluster::new(), &create_key("", "orders"));
+        let producer = cluster.initialize(key, None).unwrap();
+        let id = get_transaction(&cluster.add_logs(key, producer, 1).unwrap()).id;
+        let target = match has_epoch_per_transaction {
+            true => EndTarget::Epoch,
+            false => EndTarget::Number(Some(id.number)),
+        };
+        let command = CoordinatorCommand::Decide { producer, outcome: Outcome::Committed, target };
+        for _ in 0..2 {
+            cluster.coordinate(key, command.clone()).unwrap();
+        }
+        if is_participant_recovered {
+            cluster.coordinate(key, CoordinatorCommand::RecordRecovery { id }).unwrap();
+        }
+        cluster.coordinate(key, CoordinatorCommand::Complete { id }).unwrap();
+        let command = TransactionCommand::Coordinate {
+            key: key.clone(),
+            cluster_uid: 1,
+            command,
+            has_guards: true,
+        };
+        let time_ms = 1_800_000_001_000;
+        let entry = encode(&ShardCommand::Transaction { time_ms, command: Box::new(command) });
+        let term = if is_participant_recovered { 2 } else { 2 + TERM_AND_VERSION_STEP };
+        let output = cluster.shards[0][0].shard.apply(term, &entry, |_| ());
+        assert!(
+            matches!(output, ShardOutput::TransactionRefused(TransactionError::Fenced)),
+            "{target:?}, is_participant_recovered={is_participant_recovered}: {output:?}"
+        );
+    }
+}
+
+#[test]
 fn late_begin_and_end_leave_the_next_transaction_open() {
     let (mut cluster, key) = (Cluster::new(), &create_key("", "orders"));
     let producer = cluster.initialize(key, None).unwrap();

@@ -6,14 +6,15 @@ use forklog_cluster::protocol::{
 };
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::shard::{
-    CoordinatorCommand, CoordinatorState, EndTarget, LatestTransaction, Participant, ReadError,
-    ShardCommand, ShardOutput, TransactionCommand, TransactionError, TransactionKey,
+    CoordinatorCommand, CoordinatorState, EndTarget, LatestTransaction, Outcome, Participant,
+    ReadError, ShardCommand, ShardOutput, TransactionCommand, TransactionError, TransactionKey,
     TransactionStatus,
 };
 use forklog_core::{Feature, ShardId, encode};
 
 use super::admission::{ClientRequest, admit_fork_work, pace_participants};
 use super::delivery::deliver_command;
+use super::recovery::may_have_lost_writes;
 use crate::machine::ShardMachine;
 use crate::producer_ids::wait_for_next_second;
 use crate::service::ShardService;
@@ -144,6 +145,13 @@ async fn run_command(
                 complete_transaction(service, shard_id, &latest).await?;
                 if matches!(command, CoordinatorCommand::Add { .. }) {
                     continue;
+                }
+                if matches!(command, CoordinatorCommand::Decide { outcome: Outcome::Committed, .. })
+                    && latest.is_ending()
+                    && may_have_lost_writes(service, shard_id, &latest.transaction).await?
+                {
+                    // Readers can have seen the other parts, and `Recovered` would report an abort.
+                    return Ok(Err(TransactionError::Fenced));
                 }
             }
             (None, _) => {}

@@ -1,13 +1,14 @@
 //! An intact coordinator's part in the forced recovery of other shards, which can lose records and
-//! offsets of its open transactions.
+//! offsets of its unfinished transactions.
 
 use forklog_cluster::protocol::RecordForcedRecovery;
 use forklog_cluster::{Result, find_participant_shard};
-use forklog_core::shard::{CoordinatorCommand, Participant};
+use forklog_core::ShardId;
+use forklog_core::shard::{CoordinatorCommand, Outcome, Participant, ReadError, Transaction};
 use forklog_replication::Priority;
 use futures::future::try_join_all;
 
-use super::coordinator::propose_command;
+use super::coordinator::{get_class, propose_command};
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
 
@@ -26,19 +27,39 @@ pub(crate) async fn record_forced_recovery(
         let states = shard.iter_coordinator_states().filter(|(key, _)| {
             !has_stopped_child || shard.check_key_hash(key.compute_hash()).is_ok()
         });
-        let transactions = states.filter_map(|(_, state)| state.latest.as_ref());
-        Vec::from_iter(transactions.filter(|latest| latest.outcome.is_none()).cloned())
+        let transactions = states.filter_map(|(_, state)| state.get_unfinished_transaction());
+        Vec::from_iter(transactions.filter(|l| l.outcome != Some(Outcome::Aborted)).cloned())
     };
     let host = service.router.host_for(shard_id);
     let mut transactions = host.read_confirmed(Priority::High, shard_id, read).await?;
     let is_stopped = |participant: &Participant| {
         find_participant_shard(&map, participant).is_none_or(|id| stopped_shard_ids.contains(&id))
     };
-    transactions.retain(|open| open.participants.iter().any(is_stopped));
-    let proposals = Vec::from_iter(transactions.iter().map(|open| {
-        let command = CoordinatorCommand::RecordRecovery { id: open.transaction.id };
-        propose_command(service, (shard_id, &open.transaction.key), command)
+    transactions.retain(|latest| latest.participants.iter().any(is_stopped));
+    let proposals = Vec::from_iter(transactions.iter().map(|latest| {
+        let command = CoordinatorCommand::RecordRecovery { id: latest.transaction.id };
+        propose_command(service, (shard_id, &latest.transaction.key), command)
     }));
-    // Only a key that the shard has evicted is refused, and it has no open transaction.
+    // Only a key that the shard has evicted is refused, and it has no unfinished transaction.
     try_join_all(proposals).await.map(drop)
+}
+
+/// Whether a forced recovery can have lost a part of `transaction`. Call it after all participants have
+/// the outcome: a recovery is recorded here before the recovered shard accepts a marker.
+pub(super) async fn may_have_lost_writes(
+    service: &ShardService,
+    shard_id: ShardId,
+    Transaction { key, id, .. }: &Transaction,
+) -> Result<bool> {
+    let (priority, key, id) = (get_class(key, []).get_priority(), key.clone(), *id);
+    let read = move |ShardMachine { shard, .. }: &mut ShardMachine, term, _| {
+        let state = shard.get_coordinator_state(&key).filter(|state| {
+            state.latest.as_ref().is_some_and(|latest| latest.transaction.id == id)
+        });
+        let state =
+            shard.check_key_hash(key.compute_hash()).and(state.ok_or(ReadError::Unavailable));
+        Some(state.map(|state| state.may_have_lost_writes(term)))
+    };
+    let host = service.router.host_for(shard_id);
+    Ok(host.read_leased_or_confirmed(priority, shard_id, read).await??)
 }

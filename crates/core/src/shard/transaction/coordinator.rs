@@ -75,8 +75,8 @@ pub enum CoordinatorCommand {
     RecordRefusal {
         producer: ProducerEpoch,
     } = 5,
-    /// A forced recovery of a participant follows, so the transaction must not commit, unless it is
-    /// decided. Needs [`crate::Feature::TransactionGuards`].
+    /// A forced recovery of a participant follows, so the transaction must not commit. If it has
+    /// committed, its producer must not get a success. Needs [`crate::Feature::TransactionGuards`].
     RecordRecovery {
         id: TransactionId,
     } = 10,
@@ -168,6 +168,15 @@ impl CoordinatorState {
             || (self.epoch_term > 0 && term >= self.epoch_term + TERM_AND_VERSION_STEP)
     }
 
+    /// Whether a forced recovery can have lost a part of the latest transaction, or a later one. Its
+    /// shard is in `term`.
+    pub fn may_have_lost_writes(&self, term: u64) -> bool {
+        let is_recovered = |latest: &LatestTransaction| {
+            latest.has_recovered_participant || latest.precedes_recovery(term)
+        };
+        self.epoch_precedes_recovery(term) || self.latest.as_ref().is_some_and(is_recovered)
+    }
+
     /// The latest transaction, if it has the current epoch.
     pub fn get_current_transaction(&self) -> Option<&LatestTransaction> {
         self.latest.as_ref().filter(|latest| latest.transaction.get_producer() == self.producer)
@@ -207,10 +216,7 @@ impl CoordinatorState {
             };
         };
         let number = current.transaction.id.number;
-        let has_recovered_epoch = self.epoch_precedes_recovery(term);
-        let is_recovered = has_recovered_epoch
-            || current.has_recovered_participant
-            || current.precedes_recovery(term);
+        let is_recovered = self.may_have_lost_writes(term);
         match (current.outcome, target) {
             // A forced recovery has lost the transaction.
             (_, EndTarget::Number(Some(seen))) if seen > number => {
@@ -218,7 +224,7 @@ impl CoordinatorState {
             }
             (Some(decided), _) if decided != outcome => Err(TransactionError::OtherOutcome),
             // It is a retry, or the commit of a lost transaction. `Recovered` would report an abort.
-            (Some(Outcome::Committed), _) if has_recovered_epoch => Err(TransactionError::Fenced),
+            (Some(Outcome::Committed), _) if is_recovered => Err(TransactionError::Fenced),
             (None, EndTarget::Number(seen)) if seen != Some(number) => {
                 Err(TransactionError::Unconfirmed { number })
             }
@@ -347,9 +353,13 @@ impl Shard {
                 if let Some((previous, Some(decided))) = state.previous
                     && previous == producer
                 {
-                    return (decided == outcome)
-                        .then_some(state)
-                        .ok_or(TransactionError::OtherOutcome);
+                    return match decided {
+                        _ if decided != outcome => Err(TransactionError::OtherOutcome),
+                        Outcome::Committed if state.may_have_lost_writes(context.term) => {
+                            Err(TransactionError::Fenced)
+                        }
+                        _ => Ok(state),
+                    };
                 }
                 state.check_producer(producer)?;
                 state.check_decision(outcome, target, context.term)?;
