@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import shutil
 import signal
 import subprocess
@@ -339,16 +340,47 @@ def test_offset_without_an_epoch_is_lowered_only_if_it_precedes_the_restore(tmp_
         assert fetch_group_offset(cluster).offset == 4
 
 
+def copy_group_offset(cluster: Cluster, branch_name: str, name: str) -> int:
+    """Returns the offset of the group `orders` in partition 0 of `name` in a new branch."""
+    arguments = [branch_name, f"--topics={name}", "--copy-groups=orders"]
+    config = cluster.run_command("branch", "create", *arguments)["kafka_config"]
+    with contextlib.closing(Consumer(config | {"group.id": "orders"})) as consumer:
+        return consumer.committed([TopicPartition(name, 0)], timeout=60)[0].offset
+
+
+@pytest.mark.parametrize("name", ["orders", "trial"])
+def test_branch_copies_the_lowered_offset_after_a_restore(tmp_path: Path, name: str) -> None:
+    with run_backed_up_cluster(tmp_path, name) as cluster:
+        commit_group_offset(cluster, 4, name=name)
+        create_backup(cluster, tmp_path)
+        restore_backup(cluster, tmp_path)
+        append_values(cluster, name, "new", 3)
+        assert copy_group_offset(cluster, "earlier", name) == 2
+        commit_group_offset(cluster, 4, name=name)
+        assert copy_group_offset(cluster, "later", name) == 4
+
+
 @KNOWN_ISSUE
-def test_branch_copies_the_lowered_offset_after_a_restore(tmp_path: Path) -> None:
+def test_branch_point_has_the_lowered_offset_after_a_restore(tmp_path: Path) -> None:
     with run_backed_up_cluster(tmp_path, group_offset=4) as cluster:
         restore_backup(cluster, tmp_path)
         append_values(cluster, "orders", "new", 3)
-        options = ["--topics=orders", "--copy-groups=orders"]
-        config = cluster.run_command("branch", "create", "copy", *options)["kafka_config"]
-        with contextlib.closing(Consumer(config | {"group.id": "orders"})) as consumer:
-            [position] = consumer.committed([TopicPartition("orders", 0)], timeout=60)
-        assert position.offset == 2
+        names = (f"copy-{index}" for index in itertools.count())
+
+        def list_offsets() -> list[int]:
+            """Returns none until a branch point has the new records."""
+            options = ["--topics=orders", "--copy-groups=orders", "--at=-1ms"]
+            result = cluster.attempt_command("branch", "create", next(names), *options, "--json")
+            if result.returncode != 0:
+                return []
+            config = json.loads(result.stdout)["kafka_config"]
+            with contextlib.closing(Consumer(config | {"group.id": "orders"})) as consumer:
+                partition = TopicPartition("orders", 0)
+                if consumer.get_watermark_offsets(partition, timeout=60)[1] < 5:
+                    return []
+                return [entry.offset for entry in consumer.committed([partition], timeout=60)]
+
+        assert wait_until(list_offsets, "a branch point after the restore", interval_s=1) == [2]
 
 
 def test_lowered_offset_is_not_below_the_start_of_its_partition(tmp_path: Path) -> None:

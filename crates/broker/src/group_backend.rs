@@ -20,7 +20,7 @@ use forklog_groups::{
 };
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
-use forklog_operations::clamp_copied_offsets;
+use forklog_operations::{clamp_copied_offsets, clamp_truncated_offsets};
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -28,7 +28,6 @@ use uuid::Uuid;
 
 use crate::replicas::{GroupRead, GroupStorage};
 use crate::responses::encode_topic_id;
-use crate::truncations::clamp_truncated_offsets;
 
 /// A command up to this size is paid for by the admission of its request, and by `charge_write`.
 const MAX_SMALL_WRITE_BYTES: usize = 16 << 10;

@@ -38,7 +38,6 @@ mod topic_pipeline;
 mod topics;
 mod transactions;
 mod transport;
-mod truncations;
 mod unresolved_names;
 mod versions;
 

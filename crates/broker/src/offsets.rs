@@ -27,6 +27,7 @@ use forklog_kafka::protocol::messages::{
 };
 use forklog_kafka::records::RecordPosition;
 use forklog_logs::{Isolation, PartitionReader, Target};
+use forklog_operations::find_truncation_end;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use uuid::Uuid;
@@ -34,7 +35,6 @@ use uuid::Uuid;
 use crate::client::Client;
 use crate::deadlines::finish_fork_work;
 use crate::responses::split_error;
-use crate::truncations::find_truncation_end;
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -42,7 +42,7 @@ const MAX_TIMESTAMP: i64 = -3;
 const EARLIEST_LOCAL: i64 = -4;
 /// The first version of ListOffsets that returns a leader epoch.
 const FIRST_LISTED_EPOCH_VERSION: i16 = 4;
-pub(crate) const CONCURRENT_LOOKUPS: usize = 32;
+const CONCURRENT_LOOKUPS: usize = 32;
 
 /// A partition's records, as its leader has confirmed them.
 struct ConfirmedLog {

@@ -77,7 +77,8 @@ fn encode_topics(
     max_bytes: u64,
 ) -> EncodedTopics {
     for (group_id, offsets) in groups {
-        for CopiedOffset { partition: PartitionId { topic_id, index }, offset, metadata } in offsets
+        for CopiedOffset { partition: PartitionId { topic_id, index }, offset, metadata, .. } in
+            offsets
         {
             if let Some(topic) = offsets_by_topic.get_mut(topic_id)
                 && (*index as usize) < topic.end_offsets.len()

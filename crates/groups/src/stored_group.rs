@@ -73,7 +73,7 @@ impl StoredGroup {
     }
 
     /// Omits a link's placeholder, as [`Self::iter_offsets`] does.
-    pub(crate) fn find_committed(&self, partition: PartitionId) -> Option<CommittedOffset> {
+    pub fn find_committed(&self, partition: PartitionId) -> Option<CommittedOffset> {
         self.offsets.get_offset(partition).filter(|committed| !committed.is_placeholder())
     }
 

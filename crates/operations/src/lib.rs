@@ -19,6 +19,7 @@ mod throughput;
 mod topic_configs;
 mod topics;
 mod traffic;
+mod truncations;
 
 pub use self::admin::execute_admin;
 pub use self::branches::{clamp_copied_offsets, get_initial_offsets};
@@ -28,3 +29,4 @@ pub use self::links::execute_link_request;
 pub use self::operations::{ClusterControl, Operations};
 pub use self::records::handle_record_request;
 pub use self::topics::{add_partitions, alter_topic, create_topic, drop_topic_or_fork};
+pub use self::truncations::{clamp_truncated_offsets, find_truncation_end};

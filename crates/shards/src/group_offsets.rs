@@ -2,9 +2,9 @@
 
 use forklog_api::matches_any_pattern;
 use forklog_cluster::Result;
-use forklog_cluster::protocol::{CommittedOffsets, GroupOffsets};
+use forklog_cluster::protocol::{CommittedOffsets, GroupOffsets, ListGroupOffsets};
 use forklog_core::fork::CopiedOffset;
-use forklog_core::{Feature, ShardId, TopicId};
+use forklog_core::{Feature, ShardId};
 use forklog_groups::{GroupKey, list_stored_groups};
 use forklog_replication::Priority;
 
@@ -47,11 +47,10 @@ pub async fn list_production_groups(
 /// Runs on the shard's leader.
 pub(crate) async fn list_committed_offsets(
     service: &ShardService,
-    (shard_id, split_count): (ShardId, usize),
-    namespace: String,
-    topic_ids: Vec<TopicId>,
-    patterns: Vec<String>,
+    request: ListGroupOffsets,
 ) -> Result<GroupOffsets> {
+    let ListGroupOffsets { shard_id, namespace, topic_ids, patterns, split_count, includes_epochs } =
+        request;
     let read_page = |key| async move {
         let list = move |ShardMachine { shard, .. }: &mut ShardMachine, _| -> Result<_> {
             shard.check_released_count(split_count)?;
@@ -66,7 +65,11 @@ pub(crate) async fn list_committed_offsets(
     let includes_metadata = service.cluster.supports(Feature::CompleteCopiedOffsets);
     let selected = groups.map(|(key, group)| {
         let is_selected = |topic_id: &_| topic_ids.contains(topic_id);
-        (key.group_id, CopiedOffset::list_in_group(&group, is_selected, includes_metadata))
+        let mut offsets = CopiedOffset::list_in_group(&group, is_selected, includes_metadata);
+        for copied in offsets.iter_mut().filter(|_| includes_epochs) {
+            copied.leader_epoch = group.find_committed(copied.partition).map(|c| c.leader_epoch);
+        }
+        (key.group_id, offsets)
     });
     Ok(selected.filter(|(_, offsets)| !offsets.is_empty()).collect())
 }

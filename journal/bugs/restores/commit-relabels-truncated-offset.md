@@ -23,14 +23,19 @@ An offset without an epoch, as of kafkajs, can be lost too. So from a topic's fi
   if the catalog knows an earlier log of the name. The two epochs can be equal, so the commit of a lost position is not lowered there. A running consumer still validates.
   Test: `test_commit_with_the_epoch_of_a_topic_dropped_after_the_restore_is_kept`.
 
+**Branches.** A new branch copied the stored offset. If one of its parents has had a truncation, it now reads the offsets with their epochs, and lowers them with the code of OffsetFetch.
+That takes two tagged fields of protocol version 7, which no file stores. Test: `test_branch_copies_the_lowered_offset_after_a_restore`.
+
 **Rejected,** by reasoning: clamping at the commit. It misses an offset that precedes a forced recovery of another shard, or that a rolling backup has.
 
 **Open.**
 
 - sarama that keeps its partitions across the event still has the old epoch, and its commit equals that of a lost position. The next owner repeats the records since the truncation's end, once. That is the lesser fault,
   but it now affects each client, not only Java. It also affects a partition that the recovery has spared, from its shard's next election.
-- A link's copied offset has no epoch. The lag and a new branch read the stored offset. A branch has `test_branch_copies_the_lowered_offset_after_a_restore`.
-  The lag and the link follow from the code, and have no test. A link copies an offset only after its records, so that case needs a recovery that loses the partition's end and spares the group's shard.
+- A branch point has the stored offset, without its epoch (`test_branch_point_has_the_lowered_offset_after_a_restore`). The controller would have to lower each such offset for every point, or store the epochs. Not attempted.
+- A recreated topic (`test_commit_of_a_lost_record_is_lowered_in_a_recreated_topic`). To tell a lost position from sarama's, the catalog would have to store the predecessor's epochs. Not attempted.
+- A link's copied offset has no epoch, and the lag reads the stored offset.
+  Both follow from the code, and have no test. A link copies an offset only after its records, so that case needs a recovery that loses the partition's end and spares the group's shard.
 - A commit without an epoch that follows the event is a [limit](../../../docs/reference/limits.md#a-consumer-without-leader-epochs-skips-records-after-a-restore).
 
 **Tests.** `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing`, `test_offset_without_an_epoch_is_lowered_only_if_it_precedes_the_restore`, `test_lowered_offset_is_not_below_the_start_of_its_partition` and

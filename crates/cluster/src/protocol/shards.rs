@@ -109,12 +109,14 @@ define_requests! {
         } -> Vec<TransactionWrite> = 109;
         GetGroupOffsets { shard_id: ShardId, key: GroupKey } -> CommittedOffsets = 4;
         /// Reads the offsets of `topic_ids` in the groups of `namespace` that match `patterns`.
+        /// `includes_epochs` needs `Feature::TruncationEpochs`.
         ListGroupOffsets {
             shard_id: ShardId,
             namespace: String,
             topic_ids: Vec<TopicId>,
             patterns: Vec<String>,
             #[tag(120)] split_count: usize,
+            #[tag(460)] includes_epochs: bool,
         } -> GroupOffsets = 5;
         /// Reads the offsets that production's groups have committed for `topic_ids`.
         ListProductionOffsets {

@@ -12,11 +12,14 @@ pub struct CopiedOffset {
     /// Empty without `Feature::CompleteCopiedOffsets`.
     #[tag(225)]
     pub metadata: String,
+    /// The stored epoch, in a response to `ListGroupOffsets` with `includes_epochs`. The catalog has none.
+    #[tag(461)]
+    pub leader_epoch: Option<i32>,
 }
 
 impl CopiedOffset {
     pub fn new(partition: PartitionId, offset: i64) -> Self {
-        Self { partition, offset, metadata: String::new() }
+        Self { partition, offset, metadata: String::new(), leader_epoch: None }
     }
 
     /// The offsets of `group` in the topics that pass `is_selected`.
@@ -29,7 +32,7 @@ impl CopiedOffset {
             group.iter_offsets().filter(|(partition, _)| is_selected(&partition.topic_id));
         let copy = |(partition, offset)| {
             let metadata = includes_metadata.then(|| group.find_metadata(partition)).flatten();
-            Self { partition, offset, metadata: metadata.unwrap_or_default() }
+            Self { metadata: metadata.unwrap_or_default(), ..Self::new(partition, offset) }
         };
         offsets.map(copy).collect()
     }

@@ -69,8 +69,9 @@ impl TransactionSelection {
                     {
                         return None;
                     }
-                    let (offset, metadata) = (change.offset, change.metadata.clone());
-                    selection.offsets.insert(key, CopiedOffset { partition, offset, metadata });
+                    let (copied, metadata) =
+                        (CopiedOffset::new(partition, change.offset), change.metadata.clone());
+                    selection.offsets.insert(key, CopiedOffset { metadata, ..copied });
                 } else if write.open_key.is_none() {
                     excluded_keys.insert(key);
                 }

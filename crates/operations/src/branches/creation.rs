@@ -1,6 +1,7 @@
 //! Creates a branch: the fork points of all its topics in parallel, then one catalog entry.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_access::{
@@ -207,7 +208,7 @@ async fn prepare_forks(
 }
 
 pub(crate) async fn create_branch(
-    access: &LogAccess,
+    access: &Arc<LogAccess>,
     principal: &Principal,
     options: BranchOptions,
 ) -> Result<CreatedBranch> {
@@ -254,7 +255,7 @@ async fn has_credential(security: &Security, branch: &Branch, credential: &Crede
 }
 
 async fn commit_branch(
-    access: &LogAccess,
+    access: &Arc<LogAccess>,
     principal: &Principal,
     options: &BranchOptions,
     password_hash: Secret,

@@ -4,6 +4,7 @@
 //! creation writes nothing to a shard. A group uses one until it has committed its own.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use forklog_access::{LogAccess, Principal};
 use forklog_api::{BRANCH_SEPARATOR, BranchSummary, matches_any_pattern};
@@ -14,11 +15,12 @@ use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::catalog::CopiedOffsets;
 use forklog_core::fork::{CopiedOffset, ForkDescriptor, TransactionSelection};
 use forklog_core::{Feature, TopicId, encode};
-use forklog_groups::PartitionId;
+use forklog_groups::{CommittedOffset, PartitionId};
 use forklog_logs::Target;
 use futures::{StreamExt, TryStreamExt};
 
 use crate::forks::resolve_inherited_offsets;
+use crate::truncations::clamp_truncated_offsets;
 
 const CONCURRENT_SHARD_QUERIES: usize = 16;
 const MAX_COPIED_BYTES: usize = 1 << 20;
@@ -70,10 +72,38 @@ impl CurrentOffsets {
     }
 }
 
+/// Lowers the offsets that have an epoch as OffsetFetch does, and removes their epochs.
+async fn clamp_listed_offsets(
+    access: &Arc<LogAccess>,
+    principal: &Principal,
+    responses: &mut [GroupOffsets],
+) -> Result<()> {
+    let mut offsets = Vec::new();
+    for copied in responses.iter_mut().flat_map(BTreeMap::values_mut).flatten() {
+        if let Some(leader_epoch) = copied.leader_epoch.take() {
+            let (offset, metadata) = (copied.offset, String::new());
+            let committed = CommittedOffset {
+                offset,
+                leader_epoch,
+                metadata,
+                retention_ms: None,
+                is_reset: false,
+            };
+            offsets.push((copied, committed));
+        }
+    }
+    let positions = offsets.iter_mut().map(|(copied, committed)| (copied.partition, committed));
+    clamp_truncated_offsets(access, principal, positions.collect()).await?;
+    for (copied, committed) in offsets {
+        copied.offset = committed.offset;
+    }
+    Ok(())
+}
+
 /// Reads the offsets of `targets` in the groups that match `patterns`, in `parent` or in production.
 /// For a fork outside a branch, those of the principal's own groups take precedence.
 pub(super) async fn query_current_offsets(
-    access: &LogAccess,
+    access: &Arc<LogAccess>,
     principal: &Principal,
     parent: Option<&BranchSummary>,
     targets: &[&Target],
@@ -92,12 +122,21 @@ pub(super) async fn query_current_offsets(
         sources.push((own_namespace, fork_ids));
     }
     let map = access.cluster.map.load_full();
+    let includes_epochs = map.supports(Feature::TruncationEpochs)
+        && targets.iter().any(|target| target.get_log_epoch().follows_truncation());
     let query_shard = |(shard_id, (namespace, topic_ids))| {
         let (patterns, split_count) = (patterns.to_vec(), map.shard_table.count_splits(shard_id));
         access.cluster.call_shard_leader(
             TrafficClass::Fork,
             shard_id,
-            ListGroupOffsets { shard_id, namespace, topic_ids, patterns, split_count },
+            ListGroupOffsets {
+                shard_id,
+                namespace,
+                topic_ids,
+                patterns,
+                split_count,
+                includes_epochs,
+            },
         )
     };
     let shard_ids = map.list_coordinator_shards().into_iter();
@@ -107,11 +146,14 @@ pub(super) async fn query_current_offsets(
             .iter()
             .flat_map(|source| shard_ids.clone().map(move |shard_id| (shard_id, source.clone()))),
     );
-    let committed: Vec<_> = futures::stream::iter(queries)
+    let mut committed: Vec<_> = futures::stream::iter(queries)
         .map(query_shard)
         .buffered(CONCURRENT_SHARD_QUERIES)
         .try_collect()
         .await?;
+    if includes_epochs {
+        Box::pin(clamp_listed_offsets(access, principal, &mut committed)).await?;
+    }
     let initial = match parent {
         Some(parent) => get_initial_offsets(access, principal, parent.id, None).await?,
         None => GroupOffsets::new(),

@@ -84,9 +84,8 @@ impl BranchStart {
                     }
                     let mut metadata = metadata.unwrap_or_default();
                     let convert = |(index, offset)| CopiedOffset {
-                        partition: PartitionId { topic_id, index },
-                        offset,
                         metadata: metadata.remove(&index).unwrap_or_default(),
+                        ..CopiedOffset::new(PartitionId { topic_id, index }, offset)
                     };
                     start
                         .groups

@@ -20,9 +20,9 @@ pub(super) async fn get_offsets(
 
 pub(super) async fn list_offsets(
     service: &ShardService,
-    ListGroupOffsets { shard_id, namespace, topic_ids, patterns, split_count }: ListGroupOffsets,
+    request: ListGroupOffsets,
 ) -> ResponseTo<ListGroupOffsets> {
-    list_committed_offsets(service, (shard_id, split_count), namespace, topic_ids, patterns).await
+    list_committed_offsets(service, request).await
 }
 
 /// Commits nothing unless a group consumes the topic.

@@ -13,7 +13,7 @@ use forklog_logs::Target;
 use futures::future::{select_ok, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 
-use crate::offsets::CONCURRENT_LOOKUPS;
+const CONCURRENT_LOOKUPS: usize = 32;
 
 /// A fork point that is a timestamp takes a search, which runs in the worker pool.
 async fn resolve_source(
@@ -32,7 +32,7 @@ async fn resolve_source(
 
 /// Returns the end of `epoch`, if a restore or a forced recovery has ended it. With `position`, it can
 /// return any lower bound that reaches that offset, which needs one replica and no leader.
-pub(crate) async fn find_truncation_end(
+pub async fn find_truncation_end(
     access: &Arc<LogAccess>,
     target: &Target,
     address: PartitionAddress,
@@ -95,7 +95,7 @@ async fn resolve_targets(
 
 /// Lowers each offset from before a truncation to at most the truncation's end, and gives it the current
 /// epoch. Only Java validates an offset from OffsetFetch, and sarama commits all later ones with its epoch.
-pub(crate) async fn clamp_truncated_offsets(
+pub async fn clamp_truncated_offsets(
     access: &Arc<LogAccess>,
     principal: &Principal,
     offsets: Vec<(PartitionId, &mut CommittedOffset)>,
