@@ -42,6 +42,9 @@ pub struct PromotionStart {
     /// See [`StartedPromotion::has_conflict`].
     #[tag(242)]
     pub has_conflict: bool,
+    /// See [`StartedPromotion::has_limited_ends`]. It applies only with `transaction_ends`.
+    #[tag(462)]
+    pub has_limited_ends: bool,
 }
 
 #[wire_format]
@@ -65,6 +68,10 @@ pub struct StartedPromotion {
     /// Whether a check has failed for records that entered the parent. Each repetition reports that.
     #[tag(244)]
     pub has_conflict: bool,
+    /// Whether a request with `record_limits` has selected `transaction_ends`. It can have omitted
+    /// earlier records, so the final count does not show when the fork reached those ends.
+    #[tag(463)]
+    pub has_limited_ends: bool,
 }
 
 impl StartedPromotion {
@@ -109,6 +116,7 @@ impl StartedPromotion {
             transaction_ends: self.transaction_ends.clone(),
             settled_index: None,
             has_conflict: self.has_conflict,
+            has_limited_ends: self.has_limited_ends,
         }
     }
 
@@ -172,14 +180,16 @@ impl Catalog {
         let fork = &self.forks.get(&fork_id).ok_or(CatalogError::NotFound)?.descriptor;
         let mut record_counts = (start.promoted_record_count, start.final_record_count);
         let (mut senders, mut transaction_ends) = (Vec::new(), start.transaction_ends);
+        let mut has_limited_ends = start.has_limited_ends;
         if let Some(earlier) = self.promotions.by_fork.get(&fork_id)
             && !earlier.transaction_ends.is_empty()
         {
             if transaction_ends.is_empty() {
                 transaction_ends = earlier.transaction_ends.clone();
-            } else if transaction_ends != earlier.transaction_ends
-                && start.settled_index != Some(earlier.get_last_start_index())
-            {
+                has_limited_ends = earlier.has_limited_ends;
+            } else if transaction_ends == earlier.transaction_ends {
+                has_limited_ends &= earlier.has_limited_ends;
+            } else if start.settled_index != Some(earlier.get_last_start_index()) {
                 return Err(CatalogError::Conflict);
             }
         }
@@ -206,6 +216,7 @@ impl Catalog {
             promotion_counts,
             transaction_ends,
             has_conflict: start.has_conflict,
+            has_limited_ends,
         });
         self.dirty_keys.insert(Key::Promotion(fork_id));
         Ok(self.counters.index)

@@ -57,6 +57,8 @@ impl Coordinator<'_> {
             ..PromotionStart::default()
         };
         if self.access.cluster.supports(Feature::StoredPromotionEnds) {
+            start.has_limited_ends =
+                self.request.record_limits.is_some() && !transaction_ends.is_empty();
             (start.transaction_ends, start.settled_index) = (transaction_ends, settled_index);
             start.has_conflict = self.has_late_conflicts();
         }

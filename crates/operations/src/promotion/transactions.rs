@@ -160,7 +160,7 @@ impl Coordinator<'_> {
         ) {
             (Some(limits), _) => limits.get(&partition).is_some_and(|n| *n >= limit),
             (None, Some(expected)) => {
-                expected == promotion.get_final_count()
+                (expected == promotion.get_final_count() && !promotion.has_limited_ends)
                     || all_limits.values().sum::<u64>() == expected as u64
             }
             (None, None) => !results[&partition].has_later_records,

@@ -362,9 +362,8 @@ fn request_with_a_count_finishes_a_transaction_and_takes_no_later_record() {
     });
 }
 
-/// See docs/known-issues.md. The limits of the later request add up to the count of the earlier one.
+/// The limits of the later request add up to the count of the earlier one.
 #[test]
-#[should_panic(expected = "the delayed request has promoted a later record")]
 fn delayed_request_with_a_count_finishes_no_transaction_of_a_later_one() {
     run_with_slow_coordinator(async |scenario, producer| {
         let plan = Plan::create(scenario, 0).await?;
@@ -381,6 +380,9 @@ fn delayed_request_with_a_count_finishes_no_transaction_of_a_later_one() {
         let status = send_request(&connection, delayed).await?;
         let is_promoted = plan.read_partition(1).await?.0;
         assert!(!is_promoted, "the delayed request has promoted a later record, as {status:?}");
+        assert_eq!(status, Incomplete);
+        assert_eq!(send_request(&connection, later).await?, Promoted);
+        assert!(plan.read_partition(1).await?.0);
         Ok(())
     });
 }
