@@ -24,7 +24,7 @@ a gap shows. Names that start with `test_` are in `tests/`, and the others in `c
 | A follower's SyncGroup first | `test_follower_sync_waits_for_leader_sync` |
 | A static member rejoins during a rebalance | `restart_during_a_rebalance_rebalances_again` |
 | A very large Metadata response | `test_large_metadata_response_is_built_off_the_production_thread` (new) |
-| Transactions; compaction | `test_transactions_are_refused`; `test_compaction_is_refused`, `test_compaction_cannot_be_turned_on` (new) |
+| Transactions; compaction | Both were refused then. `tests/transactions` and `tests/compaction` have replaced the tests of those refusals |
 
 The Metadata test compares the CPU time of two thread pools. A bound on another client's latency would be a
 test of speed, which fails on a busy host.

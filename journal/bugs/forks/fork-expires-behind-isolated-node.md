@@ -16,3 +16,5 @@ replaces the test of the timeout. No test covers the refusal for memory.
 
 **Cost.** No fork expires while a storage or replay node is down and not removed, so abandoned forks keep their pins and quotas
 until then, unless they are dropped.
+
+**Current tests.** `f4019e9c` bounded the delay, and replaced those with `fork_outlives_a_long_isolation_of_the_node_that_its_client_reaches` and `dead_node_delays_expiry_by_a_bounded_time`.

@@ -17,7 +17,7 @@ applying theirs would delete their offsets. Kafka does not delete them at once e
 Expiry makes the first skip records, as sarama starts at the end by default. A refusal leaves it without offsets too. Keeping the offsets is the only answer that loses
 nothing that was acknowledged, and the second program can delete them. The retention can be applied only by a release that withdraws that advice.
 
-**Test.** `offsets_are_kept_for_the_longer_of_their_retention_and_seven_days`.
+**Test.** `offsets_are_kept_for_their_retention` and `short_retention_applies_only_to_its_own_commit`.
 
 **Cost.** A new command at protocol 5. Until a cluster has that version, the retention is ignored.
 

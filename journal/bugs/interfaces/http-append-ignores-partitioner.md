@@ -18,3 +18,6 @@ application named. It would need a detection of its own, which was not built.
 **Test.** `test_keyed_append_never_separates_a_key_from_its_history`.
 
 **Cost.** Those reads; not measured.
+
+**Current tests.** The [config `partitioner`](../../decisions/partitioner-config.md) replaced the search for a key's history, and `38d76460` removed its tests.
+Its own are `test_each_interface_appends_a_key_to_its_history` and `test_key_needs_a_partitioner_unless_it_has_only_one_partition`.

@@ -11,3 +11,5 @@
 **Cost.** Up to five requests for each key. Adjacent ranges can share a batch, so the limit is 16 MiB.
 
 **Test.** `test_search_reaches_small_records_behind_large_ones` in `tests/http_api/test_key_history.py`.
+
+**Current tests.** The [config `partitioner`](../../decisions/partitioner-config.md) replaced this search, and `38d76460` removed its tests. `test_each_interface_appends_a_key_to_its_history` covers the config.

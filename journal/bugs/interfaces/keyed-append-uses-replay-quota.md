@@ -17,3 +17,5 @@ A search reads ranges that grow from the end, so that the limit omits only older
 **Cost.** With records above about 1 KB, the search covers fewer than 10,000 records. An agent's keyed appends cause scans outside its quota, for up to 1 s each; the leader paces them like its other work.
 
 **Test.** `test_check_uses_no_replay_quota` and `test_search_reaches_small_records_behind_large_ones` in `tests/http_api/test_key_history.py`. The 30 appends of the first script take 0.6 s.
+
+**Current tests.** The [config `partitioner`](../../decisions/partitioner-config.md) replaced this search, and `38d76460` removed its tests. `test_each_interface_appends_a_key_to_its_history` covers the config.

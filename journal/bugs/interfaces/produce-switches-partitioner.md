@@ -12,3 +12,6 @@ So Murmur2's keys from before and after one growth never select CRC32. After sev
 **Test.** `pytest::test_command_keeps_murmur2_after_a_topic_gains_partitions`.
 
 **Cost.** The API does not report earlier counts, so all are tried. If librdkafka has written only a few keys, Murmur2 with some smaller count can explain them too, and is then used.
+
+**Current tests.** The [config `partitioner`](../../decisions/partitioner-config.md) replaced the search for a key's history, and `38d76460` removed its tests.
+Its own are `test_each_interface_appends_a_key_to_its_history` and `test_key_needs_a_partitioner_unless_it_has_only_one_partition`.

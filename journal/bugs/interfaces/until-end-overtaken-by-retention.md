@@ -9,6 +9,6 @@
 **Fix.** It warns and continues at the partition's start, if a confirmed description shows that the name is still the same log. It
 also reads a stopped fork's other partitions before it reports the end of one.
 
-**Tests.** `pytest::test_until_end_continues_after_deleted_records`.
+**Tests.** `pytest::test_until_end_continues_after_deleted_records_and_fails`.
 
 **Cost.** None.

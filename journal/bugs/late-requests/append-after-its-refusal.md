@@ -27,3 +27,5 @@ A refusal that is dated over 1 s after the append is ignored. Otherwise a clock 
 
 **What remains.** A refusal for a missing name, partition or grant reaches no shard, so only its node remembers it: `late_requests_still_run --missing-name`. The catalog could record those,
 but then the first append to each new log on an older connection would need the controller. A refusal is also forgotten after 4,096 later ones of its shard and class.
+
+**Current tests.** `c6610158` [removed this mechanism](../../decisions/request-order.md) with its tests. `crates/core/tests/core/legacy_refusals.rs` covers the entries that release 0.3 has written.

@@ -21,3 +21,5 @@ if this event is newer than its connection's last response. Recording it under t
 The two seeds were not run again, since a seed's schedule changes with the code.
 
 **Cost.** One catalog entry for each such refusal that is no repetition; not measured. An idle connection of the same principal gets one retriable error for that name. It needs protocol version 5.
+
+**Current tests.** `c6610158` [removed this mechanism](../../decisions/request-order.md) with its tests. `refused_creation_closes_the_attempts_with_its_request_id_and_no_others` covers creations with a request ID.

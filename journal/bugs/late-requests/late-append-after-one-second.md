@@ -24,3 +24,5 @@ Only the end of the connection separates them, and that costs the topic records 
 
 **What remains.** The application sets timestamps, so a late record can carry exactly the timestamp of a live one. Refusing both without ending the connection
 would silently drop a live sender's records for good. Ending it [was tried](../reused-names/recreated-fork-costs-topic-records.md), and lost production's records without any fault.
+
+**Current tests.** Since `c6610158`, a late append [ends any connection](../../decisions/request-order.md), so the test of one that stays open is gone. `test_late_append_without_acks_does_not_reach_a_newer_fork` covers the present rule.

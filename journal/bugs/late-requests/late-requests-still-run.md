@@ -26,3 +26,6 @@ Refusing every old promotion, without the leaders' check, was also rejected: a m
 
 **Cost.** A producer with `acks=0` loses what it sends to a recreated name until it has reconnected. A waiting sender of a refused administration request waits 1 s.
 A promotion on an idle connection can need a second attempt, and its check needs protocol version 5. Speed was not measured.
+
+**Current tests.** `c6610158` [changed these rules](../../decisions/request-order.md), and removed the last three of those tests. Deletions have `test_deletion_that_arrives_after_a_refusal_spares_the_recreated_topic`,
+and promotions `test_delayed_promotion_takes_no_later_record`. The order of an append and its retry's refusal is no longer kept, and has none.

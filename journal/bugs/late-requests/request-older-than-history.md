@@ -7,6 +7,6 @@
 **Fix.** If a full table's oldest entry is later than the connection's last response, a missing event counts as a later one. Nodes learn the catalog's index from each other,
 so only a connection that was silent for that many operations is affected, and its retry passes.
 
-**Test.** `reuse_is_detected_after_a_burst_of_fork_requests_and_by_either_clock`, which shows the old answer at protocol version 4.
+**Test.** `reuse_is_detected_after_a_burst_of_fork_requests`.
 
 **Cost.** One retriable error for such a connection. It needs protocol version 5.

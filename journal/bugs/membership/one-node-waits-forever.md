@@ -12,3 +12,5 @@ Ending the wait without the rule for admission would have needed no upgrade step
 **Tests.** `scenarios::restored_one_node_cluster_serves_without_the_operator`, which has `initial_nodes` again, `only_node_admits_another_only_once_its_settings_name_one`, and `tests/operations/test_one_node_restart.py`.
 
 **Cost.** Growth from one node needs `seed_addresses` on the first. The new node's log names the setting.
+
+**Current tests.** `c9a8deef` removed that scenario when [restores became a command](../../decisions/restores.md). `test_one_node_serves_after_a_change_of_its_files` remains.

@@ -11,6 +11,6 @@ A member with an erased disk counted as alive, but never caught up.
 **Fix.** The receiver compares the connection's version with the cluster's. It refuses an outdated guest, and closes an outdated replay node's connections, so that this joins again.
 That node retries every error of its first request, GetMap. So it gets a map without members, which no node adopts, and then the refusal.
 
-**Test.** `test_nodes_of_release_0_3_exit_at_protocol_version_6`.
+**Test.** `test_nodes_of_release_0_3_exit_at_protocol_version_7`.
 
 **Cost.** During an upgrade, each RPC connection from an older node reads the map 4 times a second.

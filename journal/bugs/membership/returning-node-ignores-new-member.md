@@ -15,3 +15,5 @@ from its old logs, and lost the records that node 4 had.
 
 **What remains.** The outage lasts until the operator sets that seed (`tests/known_bugs/returning_node_ignores_new_member.py`). Node 3 has the inputs of the first node to start in a restore from volume snapshots,
 beside [a later node](../restores/later-node-overwrites-restore.md). Adopting the map there would undo the restore and lose its topics, so the node waits in both cases. Adoption was not built.
+
+**Current tests.** `c9a8deef` replaced that script with `returning_node_forms_a_majority_with_a_member_that_it_has_missed`.

@@ -15,7 +15,7 @@ So the client sent to the old leader until its periodic metadata refresh.
 **Fix.** An append to a fork that another node leads ends the connection if other nodes also lead all partitions of the topics that it has written with `acks=0`.
 The next append to those would be refused and end it anyway, so they lose nothing more.
 
-**Test.** `test_acks_zero_append_to_a_moved_fork_ends_the_connection_once_its_topic_has_moved`.
+**Test.** `test_acks_zero_append_to_a_fork_of_another_leader_ends_the_connection_of_a_topic`.
 
 **Cost.** A set of topic IDs for each connection with `acks=0`. Not measured.
 

@@ -11,3 +11,6 @@
 **Cost.** More reads for an append with many keys, within the same 1 s. Keys that it does not reach by then stay unchecked.
 
 **Test.** `test_every_key_of_an_append_is_checked` in `tests/http_api/test_key_history.py`.
+
+**Current tests.** The [config `partitioner`](../../decisions/partitioner-config.md) replaced the search for a key's history, and `38d76460` removed its tests.
+Its own are `test_each_interface_appends_a_key_to_its_history` and `test_key_needs_a_partitioner_unless_it_has_only_one_partition`.

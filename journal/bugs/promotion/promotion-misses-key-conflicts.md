@@ -22,3 +22,6 @@ an append and its retry, which an idempotency key must find in one partition. Ne
 
 **Cost.** `keys` reads everything that the parent has received since the fork point, in all partitions; not measured. Writers that put one key into several
 partitions on purpose need the check `unchanged` or `none`. A hash collision is a false conflict. A repeated promotion needs a query of the catalog. Protocol 5.
+
+**Current tests.** The [config `partitioner`](../../decisions/partitioner-config.md) replaced the search for a key's history, and `38d76460` removed its tests.
+Its own are `test_each_interface_appends_a_key_to_its_history` and `test_key_needs_a_partitioner_unless_it_has_only_one_partition`.

@@ -16,3 +16,6 @@ An ended task's failures stay until every running task has been told.
 **What remains.** Tasks that call a handle only through a thread pool. The package sees two appends and two flushes in one thread, whether two tasks made them or one task flushes again after it has handled the error.
 Raising at every later flush would make a handle useless after one refused record. Attributing the appends to the context's task does not separate sibling tasks, which inherit the same one.
 Both were reasoned about, not built. `pytest::test_failure_reaches_a_task_that_uses_the_handle_only_through_a_pool` is the expected failure.
+
+**Current tests.** `977ceb8b` made [every flush fail](../../decisions/python-delivery-failures.md) after a lost record. It replaced the cases of threads and handles with
+`test_every_flush_of_a_handle_fails_after_a_lost_record` and `test_failure_reaches_every_handle_that_was_open_when_its_own_raised_it`.

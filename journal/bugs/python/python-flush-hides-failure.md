@@ -13,3 +13,6 @@ but raises only its own handle's failures. A discarded handle has no later call,
 `pytest::test_read_leaves_the_failure_of_another_handle_to_the_next_flush`.
 
 **Cost.** One more thread-local lookup for each append (not measured). A failure can be raised twice in a thread, by two handles.
+
+**Current tests.** `977ceb8b` made [every flush fail](../../decisions/python-delivery-failures.md) after a lost record. It replaced the cases of threads and handles with
+`test_every_flush_of_a_handle_fails_after_a_lost_record` and `test_failure_reaches_every_handle_that_was_open_when_its_own_raised_it`.

@@ -16,3 +16,6 @@ makes one oversized record fail the next call of all others.
 **Tests.** `pytest::test_failure_reaches_the_thread_that_queued_the_record_although_another_flushed_first`.
 
 **Cost.** A lock and a callback object for each record; not measured.
+
+**Current tests.** `977ceb8b` made [every flush fail](../../decisions/python-delivery-failures.md) after a lost record. It replaced the cases of threads and handles with
+`test_every_flush_of_a_handle_fails_after_a_lost_record` and `test_failure_reaches_every_handle_that_was_open_when_its_own_raised_it`.

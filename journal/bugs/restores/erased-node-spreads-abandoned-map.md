@@ -8,7 +8,7 @@
 
 **Fix.** An empty node now follows the rule of a node with a map: while one of its configured contacts is still a member, and does not answer as empty, that one supplies the map. An initial node may too, since it is in every backup.
 
-**Test.** `scenarios::erased_node_of_a_restored_cluster_takes_no_map_from_a_later_node`.
+**Test.** `scenarios::erased_node_or_one_without_a_backup_takes_no_map_from_a_later_node`.
 
 **Cost.** An erased node waits while its contacts and all initial nodes are down. Its log names the seed that ends the wait.
 

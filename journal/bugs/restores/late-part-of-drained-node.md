@@ -8,6 +8,6 @@
 
 **Fix.** The latest map is that of a node with replicas. A node with a later one has no replica, and is restored empty.
 
-**Test.** `later_part_of_a_node_without_replicas_is_restored_empty`.
+**Test.** `test_later_part_of_a_node_without_replicas_is_restored_empty`.
 
 **Cost.** None.

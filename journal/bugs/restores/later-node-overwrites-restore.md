@@ -23,3 +23,6 @@ Raising the catalog's index at a restore was rejected. It misses block snapshots
 
 The test is `scenarios::restored_node_that_starts_before_its_peers_takes_no_map_from_a_later_node`. Each new leader of the controller costs a map change, from protocol 5 on. A single node on a copy
 whose peers have all been replaced must now be erased.
+
+**Current tests.** Since `c9a8deef`, a [restored cluster has a new identity](../../decisions/restores.md), and later nodes stop. `later_nodes_stop_before_they_answer_and_change_nothing_in_the_restored_cluster`
+and `restored_node_that_starts_before_its_peers_takes_no_map_from_a_later_node` have replaced the scenarios above.

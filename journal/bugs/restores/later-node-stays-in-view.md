@@ -15,3 +15,6 @@ After the later nodes were erased and had joined again, the added shards had no 
 
 **What remains.** Later nodes that are a majority of a shard serve the clients that have their addresses (`later_nodes_acknowledge_records`). No fix was attempted. To them the restore equals an outage of their peers, and a refusal can come from a drill,
 so they do not exit. From reading: an erased node can take their terms before it has a map, and keeps those until its restart.
+
+**Current tests.** Since `c9a8deef`, a [restored cluster has a new identity](../../decisions/restores.md), and later nodes stop. `later_nodes_stop_before_they_answer_and_change_nothing_in_the_restored_cluster`
+and `restored_node_that_starts_before_its_peers_takes_no_map_from_a_later_node` have replaced the scenarios above.

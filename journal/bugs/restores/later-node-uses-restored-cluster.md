@@ -16,3 +16,6 @@ Refusing its other reads of the catalog was tried. A client that still asked tha
 
 **A regression beside it.** The fix for old partition counts made Metadata wait for the highest map version of any live node. While the later node ran, the restored nodes therefore closed those connections.
 That wait now counts only nodes with a known address, as the fetch of a newer map does. `restored_cluster_answers_no_request_of_a_later_node` checks it.
+
+**Current tests.** Since `c9a8deef`, a [restored cluster has a new identity](../../decisions/restores.md), and later nodes stop. `later_nodes_stop_before_they_answer_and_change_nothing_in_the_restored_cluster`
+and `restored_node_that_starts_before_its_peers_takes_no_map_from_a_later_node` have replaced the scenarios above.

@@ -11,6 +11,6 @@ the other members, which needs no controller.
 
 **Rejected.** A map in the plan. A plan is made from the manifests alone, which have only the topology.
 
-**Test.** `node_without_a_backup_joins_at_another_address`.
+**Test.** `test_node_without_a_backup_joins_at_another_address`.
 
 **Cost.** None.

@@ -51,3 +51,6 @@ at 2^31 - 1. They then neither rise nor fall, so a client cannot recognize outda
 - Two skips are within the margin of each other in about 1 of 1,000 cases, and more often with a large epoch base.
 
 The test is `tests/known_bugs/volume_restore_reuses_ids.py`.
+
+**Current tests.** `c9a8deef` and `6e41910c` removed those two tests and `restores_wrap_log_epoch.py`. The present rules for epochs have `position_of_an_earlier_log_is_recognized_across_the_wrap`
+and `only_an_epoch_from_before_the_restore_can_be_of_a_lost_log`.

@@ -15,7 +15,7 @@ while its settings [name one](../membership/one-node-waits-forever.md). With suc
 of those. Once the node gets a map with later voters, it stops leading and following, keeps its log, and the status names it as diverged.
 
 **Tests.** `scenarios::copy_of_the_one_node_period_finds_the_current_voters_and_never_leads_alone`, `scenarios::copy_of_the_one_node_period_that_no_peer_reaches_waits_for_one`,
-`scenarios::copy_of_the_one_node_period_that_ran_alone_stops_when_its_peers_return`.
+`scenarios::wrongly_confirmed_copy_of_the_one_node_period_stops_when_its_peers_return`.
 
 **Cost.** A restored one-node cluster serves 3 to 4 s later.
 

@@ -11,6 +11,6 @@ it started before its peers and acknowledged a record at an acknowledged offset.
 
 Ignoring the addresses of removed nodes was rejected. A survivor grows without a change of its settings, and a replacement can take a removed node's address.
 
-**Tests.** `scenarios::copy_of_the_only_survivor_of_a_forced_recovery_waits_for_a_peer`, `scenarios::copy_of_the_only_survivor_serves_once_its_settings_name_no_other_node`.
+**Tests.** `scenarios::copy_of_the_only_survivor_of_a_forced_recovery_waits_for_a_peer`, `scenarios::copy_of_the_only_survivor_serves_once_it_is_confirmed`.
 
 **Cost.** A survivor that stays alone with its old settings also waits on a suspect disk. Its log and `/readyz` name the settings that end the wait.

@@ -14,3 +14,6 @@ got `NOT_LEADER_OR_FOLLOWER` at the same node without refreshing its metadata, w
 **Test.** `test_aiokafka_resets_its_position_after_a_change_of_leader`, for a topic and a fork.
 
 **Cost.** A delay of a second, and a new connection. aiokafka's concurrent lookups in forks no longer overlap on a connection; not measured.
+
+**Current tests.** `6e41910c` replaced the nodes' records of positions with [retired names](../../decisions/retired-names.md), and removed their tests.
+`test_consumer_reads_each_record_of_a_recreated_topic_once` and `test_consumer_with_epochs_skips_no_record_under_name_reuse` run stock consumers across a reuse.

@@ -14,3 +14,6 @@ Withdrawing the positions and letting the fetch finish was rejected, unmeasured:
 **Remains.** A connection that closes after 300 s without a fetch keeps its positions, because libraries close idle connections and continue. That is a case of the known issue `idle_consumer_resets_other_seek`.
 
 **Test.** `test_reader_that_closes_during_a_long_poll_leaves_no_position` in `tests/consistency/test_reused_names.py`.
+
+**Current tests.** `6e41910c` replaced the nodes' records of positions with [retired names](../../decisions/retired-names.md), and removed their tests.
+The present rules have `test_seek_is_served_under_name_reuse_wherever_the_last_read_ended` and `test_first_commit_of_a_member_is_refused_only_if_the_new_log_repeats_offsets`.

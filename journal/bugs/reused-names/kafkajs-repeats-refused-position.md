@@ -23,3 +23,6 @@ each reset and each join. The refusal is a copy in the table of positions, so th
 
 **What remains.** The refusal is not repeated on a new connection or leader (from the code; not reproduced), or after an OffsetFetch of another consumer with the same principal, client ID and host.
 The independent test of this fix showed the latter in 4 of 84 consumers, without a permanent skip: `other_kafkajs_ends_refusal`. Five later runs of that script did not show it. No fix was attempted.
+
+**Current tests.** `6e41910c` replaced the nodes' records of positions with [retired names](../../decisions/retired-names.md), and removed their tests.
+`test_consumer_reads_each_record_of_a_recreated_topic_once` and `test_consumer_with_epochs_skips_no_record_under_name_reuse` run stock consumers across a reuse.

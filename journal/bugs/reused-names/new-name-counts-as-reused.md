@@ -22,3 +22,5 @@ A topic's reader at first waited only 200 ms for the controller. While that has 
 tell it from a predecessor's, and accepting that would skip records. An epoch has 31 bits, so some ID must repeat that of a log without a tombstone. A producer that is older than a new name can still start with a gap.
 
 The cluster map could list each topic's predecessors, which would make the controller unnecessary. That changes a stored format, and was not built.
+
+**Current tests.** `6e41910c` replaced the test of a grandparent's position with `test_position_with_an_earlier_epoch_is_refused_only_under_a_reused_name`.

@@ -12,3 +12,6 @@ old position failed, but the node stored 50 for its group, which never got recor
 **Test.** `pytest::test_other_readers_position_does_not_decide_a_members_commit`.
 
 **Cost.** A member without epochs is [reset twice](member-reset-twice.md) again.
+
+**Current tests.** `6e41910c` replaced the nodes' records of positions with [retired names](../../decisions/retired-names.md), and removed their tests.
+The present rules have `test_seek_is_served_under_name_reuse_wherever_the_last_read_ended` and `test_first_commit_of_a_member_is_refused_only_if_the_new_log_repeats_offsets`.

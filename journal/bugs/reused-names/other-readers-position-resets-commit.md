@@ -17,3 +17,6 @@ its metadata. Accepting either would skip records without an error, so both are 
 **Tests.** `pytest::test_commit_in_the_next_log_is_not_taken_for_another_readers_position`, `pytest::test_reader_of_the_next_log_continues_on_a_new_connection`.
 
 **Cost.** Such an OffsetFetch waits up to 200 ms for the other nodes. Not measured. An old consumer that reconnects after another with its client ID has read the new log skips records, as in release 0.2.
+
+**Current tests.** `6e41910c` replaced the nodes' records of positions with [retired names](../../decisions/retired-names.md), and removed their tests.
+The present rules have `test_seek_is_served_under_name_reuse_wherever_the_last_read_ended` and `test_first_commit_of_a_member_is_refused_only_if_the_new_log_repeats_offsets`.

@@ -14,3 +14,5 @@ the requests that were delayed together, and are accepted afterwards.
 
 **Cost.** On such a connection, a late append still reaches the newer fork if it arrives over 1 s after the first one. A live
 sender loses that second of the fork's records.
+
+**Current tests.** Since `c6610158`, a late append [ends any connection](../../decisions/request-order.md), so the test of one that stays open is gone. `test_late_append_without_acks_does_not_reach_a_newer_fork` covers the present rule.

@@ -58,3 +58,6 @@ sends the same bytes as one that exits and is followed by another that seeks, so
 | --- | --- |
 | Commit each position before its response | It closes the first case, for a Raft round in every fetch. |
 | Start a recreated log above its predecessor's end | A fork has its parent's offsets, and programs rely on a new topic starting at 0. |
+
+**Current tests.** `6e41910c` replaced the nodes' records of positions with [retired names](../../decisions/retired-names.md), and removed their tests.
+The present rules have `tests/consistency/test_reused_names.py` and `position_continues_at_the_first_record_although_its_node_is_cut_off_after_the_fetch`.

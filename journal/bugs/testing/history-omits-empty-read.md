@@ -10,3 +10,5 @@ The first guess was the known issue `idle_consumer_resets_other_seek`; a gap in 
 **Fix.** The history keeps such a read with an unknown outcome, and the checker takes it for a position at its own offset only. The nodes, the seed and the workload are unchanged.
 
 **Test.** That seed in `each_fault_alone_causes_no_violation`, and `omitted_read_excuses_only_the_refusal_of_its_own_offset`.
+
+**Current tests.** `6e41910c` removed that excuse from the checker, and replaced its test with `read_of_an_earlier_log_excuses_no_refusal`.

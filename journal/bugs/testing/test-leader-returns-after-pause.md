@@ -14,3 +14,5 @@ which was during this test. Its raw connection stayed with the former leader: a 
 `test_late_append_without_acks_does_not_reach_a_newer_fork` waited in vain for the end of its connection, once in CI and in 2 of 480 repetitions on a loaded machine.
 Neither late append was stored. On a connection with topic traffic, fork work is given up after 25 ms, and by the code such an append is dropped before it is known to be late.
 The test now repeats its late appends until the connection ends, and still requires that none is stored.
+
+**Current tests.** Since `c6610158`, a late append [ends any connection](../../decisions/request-order.md), so the test of one that stays open is gone. `test_late_append_without_acks_does_not_reach_a_newer_fork` covers the present rule.
