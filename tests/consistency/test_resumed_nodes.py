@@ -81,3 +81,36 @@ def test_requests_follow_the_new_configs(cluster: Cluster, raw: RawClient) -> No
     records = other_api.search_records("keyed")
     assert len(records) == 2 * len(KEYED_BODY["records"])
     assert all(zlib.crc32(item["key"].encode()) % 4 == item["partition"] for item in records)
+
+
+@pytest.mark.parametrize("is_retry", [False, True])
+def test_keyed_append_follows_the_new_partitioner(cluster: Cluster, is_retry: bool) -> None:
+    """The append is the node's only request, so it runs before the node has the new map."""
+    cluster.create_topic("keyed", 4, "partitioner=murmur2")
+    status = cluster.get_status()
+    leader_ids = {status["controller_leader"], status["shards"][0]["leader"]}
+    node = next(node for node_id, node in cluster.nodes.items() if node_id not in leader_ids)
+    other_ids = [node_id for node_id in cluster.nodes if node_id != node.node_id]
+    other_api = cluster.open_failover_http(other_ids)
+    cluster.open_failover_http([node.node_id]).append_values("keyed", ["no key"])
+    request = ("POST", "/v1/topics/keyed/records", KEYED_BODY, {"Idempotency-Key": "keyed"})
+
+    with ThreadPoolExecutor(1) as executor:
+        node.pause()
+        try:
+            cluster.run_command(
+                "topic", "alter", "keyed", "--partitioner=crc32", node_ids=other_ids
+            )
+            if is_retry:
+                assert other_api.send_request(*request).status == 200
+            future = executor.submit(cluster.open_http(node.node_id).send_request, *request)
+            time.sleep(0.1)
+        finally:
+            node.resume()
+    response = future.result()
+    if response.status in RETRIABLE_STATUSES:
+        response = other_api.send_request(*request)
+    assert response.status == 200, response.body
+    records = [record for record in other_api.search_records("keyed") if record.get("key")]
+    assert len(records) == len(KEYED_BODY["records"])
+    assert all(zlib.crc32(item["key"].encode()) % 4 == item["partition"] for item in records)

@@ -319,6 +319,8 @@ fn rare_forms_equal_sqlite() {
         "SELECT lower(key) FROM a UNION SELECT key FROM b ORDER BY lower(key) LIMIT 3",
         "SELECT * FROM (SELECT count(*) FROM a) NATURAL JOIN (SELECT count(*) FROM b WHERE offset)",
         "SELECT timestamp 't' FROM a",
+        "SELECT sum(key NOTNULL * 10), sum(key NOT NULL + 1), sum(key ISNULL * 10) FROM a",
+        "SELECT timestamp, lag(key) OVER (ORDER BY timestamp) LIKE key = (offset > 1) FROM a",
     ];
     let (failures, valid_count) = compare_queries(queries.into_iter().map(Into::into));
     assert_eq!(valid_count, queries.len() as u64);
