@@ -11,4 +11,6 @@ offset, so taking offsets back is gone. That could also give a plain commit from
 
 **Test.** `test_branch_has_the_output_of_each_input_below_a_plain_commit`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_branch_has_the_output_of_each_input_below_a_plain_commit` with release 0.4.
+
 **Cost.** None: the rounds are the same.

@@ -16,4 +16,6 @@ Storing the start for every group in every topic was not built. Each group would
 
 **Test.** `tests/forks/test_complete_input.py`: `test_branch_point_is_refused_once_its_input_is_compacted` and `test_rerun_reads_each_partition_without_an_offset_from_its_start`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_branch_point_is_refused_once_its_input_is_compacted`, `test_rerun_reads_each_partition_without_an_offset_from_its_start` with release 0.4.
+
 **Cost.** A group that lagged behind the horizon already at the branch point is refused too.

@@ -10,4 +10,6 @@
 
 **Test.** `test_copied_offset_keeps_its_metadata`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_copied_offset_keeps_its_metadata` with release 0.4.
+
 **Cost.** The metadata counts against the 1 MiB of a branch's offsets, and against the size and the budget of branch points. Not measured.

@@ -16,4 +16,6 @@ as readable, which can only report too much.
 
 **Tests.** `the_base_of_a_dropped_topic_leaves_the_store`, `a_fork_that_alone_holds_the_current_base_is_charged_for_it`, `retention_passes_the_expired_records_of_an_evicted_base`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `the_base_of_a_dropped_topic_leaves_the_store`, `a_fork_that_alone_holds_the_current_base_is_charged_for_it`, `retention_passes_the_expired_records_of_an_evicted_base` with the fix disabled.
+
 **Cost.** One object for each compacted topic in a round of uploads, and those reads. Not measured.

@@ -13,4 +13,6 @@ Copying the original batch with its overwritten records was rejected: a later pa
 
 **Tests.** `a_base_has_no_batch_that_adds_a_delta_to_a_missing_timestamp`, `a_large_zstd_batch_keeps_its_distant_repetitions_compressed`. The refusal has no test.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `a_base_has_no_batch_that_adds_a_delta_to_a_missing_timestamp` with the fix disabled.
+
 **Cost.** A partition with such a record stays uncompacted until its key is overwritten. The time of the compression was not measured.

@@ -10,4 +10,6 @@
 
 **Test.** `test_one_fast_clock_does_not_set_the_log_append_time`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_one_fast_clock_does_not_set_the_log_append_time` with release 0.4.
+
 **Cost.** Not measured.

@@ -14,4 +14,7 @@ up to that is refused. A base of release 0.4 has none, and can have lost its las
 **Tests.** `test_fork_at_a_time_among_deleted_records_is_refused`, `test_fork_at_the_time_of_a_compacted_record_that_is_out_of_order_is_refused` and `test_fork_at_a_time_before_a_transactional_tombstone_is_refused`.
 `test_fork_at_a_time_before_a_tombstone_that_release_0_4_has_purged_is_refused` covers a base of release 0.4.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_fork_at_a_time_among_deleted_records_is_refused`, `test_fork_at_a_time_before_a_transactional_tombstone_is_refused`, `test_fork_at_the_time_of_a_compacted_record_that_is_out_of_order_is_refused` with release 0.4;
+`test_fork_at_a_time_before_a_tombstone_that_release_0_4_has_purged_is_refused` with the fix disabled.
+
 **Cost.** A log knows the append time of its deleted records only by chunk, so a time shortly before the first retained record can be refused too.

@@ -10,4 +10,6 @@
 
 **Test.** `test_fork_during_a_split_has_no_record_of_an_open_transaction`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_fork_during_a_split_has_no_record_of_an_open_transaction` with release 0.4.
+
 **Cost.** None.

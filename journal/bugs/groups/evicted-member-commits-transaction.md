@@ -12,4 +12,6 @@
 
 **Tests.** `crates/groups/tests/coordinator/evicted_members.rs`, `checkpoint_keeps_the_epoch_of_a_group_that_is_gone`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `member_that_rejoins_an_empty_group_gets_a_new_epoch`, `checkpoint_keeps_the_epoch_of_a_group_that_is_gone`, `transaction_with_only_an_instance_id_cannot_commit_beside_members` with the fix disabled.
+
 **Cost.** About 12 bytes for each write of members, and one more read when a coordinator loads a shard. Not measured.

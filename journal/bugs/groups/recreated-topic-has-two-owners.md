@@ -11,4 +11,6 @@ predecessor of any newer one. A consumer of a reused fork name joins the scope o
 
 **Test.** `partition_of_a_recreated_log_waits_for_the_owner_of_its_name_and_index`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `partition_of_a_recreated_log_waits_for_the_owner_of_its_name_and_index` with the fix disabled.
+
 **Cost.** The partition waits for the old owner's heartbeats, or for its session timeout; not measured.

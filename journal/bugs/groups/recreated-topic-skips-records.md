@@ -17,5 +17,7 @@ No quota counts these names, so a shard keeps the last 1,024 of all agents. A gr
 
 **Tests.** `test_running_group_starts_at_the_first_record_of_a_recreated_topic`, `test_running_group_of_a_branch_starts_at_the_first_record_of_a_recreated_topic`, and `recreated_topics.rs` in `crates/groups`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_running_group_starts_at_the_first_record_of_a_recreated_topic`, `test_running_group_of_a_branch_starts_at_the_first_record_of_a_recreated_topic` with release 0.4.
+
 **Cost.** A deletion takes one more entry in each shard, which visits all its groups; not measured. Such a group stays listed until it expires.
 The deletion of a branch's topic takes a confirmed read in each shard with groups, and fails while one has no quorum.

@@ -19,4 +19,6 @@
 **Tests.** The last nine tests of `tests/http_api/test_console.py`, and `test_tails_count_before_they_are_sealed`.
 With release 0.4, `test_older_shows_the_previous_records_of_a_compacted_topic` gets a first page of one record, and `test_held_by_forks_counts_unsealed_tails` gets "0 B".
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** 9 tests with release 0.4.
+
 **Cost.** Each measurement of the disk visits the logs that were written since the last checkpoint. Not measured.

@@ -10,4 +10,6 @@
 
 **Test.** `test_until_end_continues_after_deleted_records_and_fails`, which had expected the status 0.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_until_end_continues_after_deleted_records_and_fails` with release 0.4.
+
 **Cost.** None.

@@ -11,4 +11,6 @@ Only librdkafka and the `forklog` command were run against it, since the refusal
 
 **Test.** `test_delete_records_needs_the_policy_delete`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_delete_records_needs_the_policy_delete` with release 0.4.
+
 **Cost.** Trimming such a topic takes `compact,delete` first.

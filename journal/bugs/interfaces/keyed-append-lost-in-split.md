@@ -15,4 +15,6 @@ result and its own deduplication there. The check of a fork's transactions had t
 
 **Test.** `split_during_the_grouping_divides_no_shard` replaces the map in the middle of the loop.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `split_during_the_grouping_divides_no_shard` with the fix disabled.
+
 **Cost.** None.

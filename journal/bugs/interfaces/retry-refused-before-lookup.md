@@ -18,5 +18,7 @@ first attempt that is still in flight.
 
 **Tests.** `tests/http_api/test_append_retries.py`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_keyed_retry_passes_a_new_mapping`, `test_retry_passes_a_new_record_rule` with release 0.4.
+
 **Cost.** Setting the first partitioner of a topic with several partitions now has the costs of a replacement: keyed appends take up to two more commits
 for an hour, and one with only `expected_offset` must name its partition. Not measured.

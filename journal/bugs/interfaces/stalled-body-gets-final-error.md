@@ -10,4 +10,6 @@
 
 **Test.** `body_times_out_only_without_progress_and_retriably`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `body_times_out_only_without_progress_and_retriably` with the fix disabled.
+
 **Cost.** A slow client can hold its reservation for 20 s for each 64 KiB.

@@ -42,5 +42,7 @@ so a stricter rule could not be checked against it. `acks=0` repeats nothing, so
 Stock producers on their defaults each wrote to a fork that was recreated five times, before and after the change. librdkafka, Java, kafka-python, aiokafka and kafkajs stored each record once, in about
 the same time. sarama 1.22 failed its records after the first recreation with both builds.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_only_the_retry_of_a_refused_batch_reaches_the_newer_log`, `test_batch_of_aiokafka_without_a_producer_id_needs_a_connection_newer_than_the_log` with release 0.4.
+
 **Cost.** After a reuse, each older connection's first batches to that name are refused once, where a response in between used to spare them.
 Without idempotence, aiokafka's connection also holds all its responses for up to 1 s and then ends.

@@ -155,3 +155,5 @@ and an admin client can list the offsets first. No second person has reviewed th
 
 **Cost.** Such a call waits for one retry backoff after a commit that follows its connection's last response: about 0.1 s for sarama, and 0.25 s or more for franz-go. The close also ends that connection's other requests, which franz-go repeats.
 By reasoning, an application whose own version is 1.47 or higher, with sarama 1.44 or earlier, can be taken for a later sarama. It then gets the refusal as an error.
+
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_deletion_by_java_is_refused_once_after_a_later_commit`, `test_deletion_by_franz_go_is_refused_once_after_a_later_commit` with release 0.4.

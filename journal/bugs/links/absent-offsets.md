@@ -22,6 +22,8 @@ Moving it to the start was rejected, by reasoning: a group that has moved early 
 
 **Tests.** `test_failover_refuses_the_offsets_of_a_group_that_the_source_has_dropped`, `test_failover_uses_no_offset_from_before_a_group_restarted`, `test_offset_stays_after_the_source_has_stopped_listing_its_group`, `test_cutover_refuses_an_offset_that_only_the_target_has`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_offset_stays_after_the_source_has_stopped_listing_its_group`, `test_failover_keeps_the_offset_of_a_group_whose_grant_was_revoked`, `test_cutover_refuses_an_offset_that_only_the_target_has` with release 0.4.
+
 **Cost.** A tagged field at protocol version 7. A dropped group stays in the copy until it expires, and a group that has only run on the copy
 needs `--keep-offsets`. A failover needs it for each group that the source has dropped within the offsets' retention. Each round lists the target's groups. Not measured.
 

@@ -11,4 +11,7 @@ emptied no longer counts as a heartbeat; that was only read in the code, and has
 
 **Tests.** `test_lag_counts_the_records_behind_an_open_transaction`, `unread_partition_counts_from_its_creation`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_lag_counts_the_records_behind_an_open_transaction` with release 0.4;
+`unread_partition_counts_from_its_creation` with the fix disabled.
+
 **Cost.** The check for missed tombstones uses the same time. So a transaction that stays open for longer than `delete.retention.ms` can stop a partition needlessly.

@@ -15,4 +15,6 @@ A source that is itself a copy describes the end of its range, which its own cop
 
 **Test.** `test_fork_among_records_that_the_source_has_compacted_is_refused`, `test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_fork_among_records_that_the_source_has_compacted_is_refused`, `test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused` with release 0.4.
+
 **Cost.** The range is an upper bound, so some exact points are refused, also because a forklog source serves aborted batches as gaps. Not measured.

@@ -53,6 +53,8 @@ The confirmation against the origin was not built, since a process has one sourc
 and `test_copy_that_release_0_4_hides_from_the_link_is_forked_only_with_whole_transactions`.
 No real Kafka broker was run.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_end_of_a_copy_is_forked_only_with_whole_transactions` with release 0.4.
+
 **Cost.** Each fork at the end of a linked topic takes one more round to its leaders. A link lists the source's ends and commits one more entry in each shard every 2 s. While it copies transactions,
 it also sends two ListOffsets and commits an entry in each shard every 50 ms, or up to every second with thousands of partitions. It describes a source that is a copy after each fetch. Not measured.
 The third fix also refuses forks at the end of topics without transactions: of an upgraded copy until a current process has run, and of a copy of a copy in release 0.4. Forks by time or by offsets, and continuous ones, remain.

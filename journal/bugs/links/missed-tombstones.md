@@ -54,6 +54,9 @@ Then one key was purged. The cut-over copied the rest, compared the keys and fai
 `test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_policy` and its counterpart for `delete.retention.ms`, `test_link_continues_after_a_source_that_reports_no_purge_has_replaced_values`,
 `only_a_value_whose_key_the_source_has_purged_is_stale`, `link_needs_a_key_comparison_after_holes_until_one_passes_or_the_loss_is_accepted`. `test_fork_has_no_key_whose_tombstone_a_stopped_copy_has_missed` is an expected failure.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `link_stops_at_a_hole_after_a_delayed_report_or_a_raised_tombstone_retention`, `link_stops_only_at_a_purge_beyond_its_end_and_the_horizon_of_its_first_read`, `link_stops_at_a_hole_of_kafka_without_a_known_policy_unless_it_is_in_the_first_copy` with the fix disabled;
+`test_partition_stops_if_the_source_has_purged_a_key_with_new_configs` with release 0.4.
+
 **Cost.** Tagged fields at protocol version 7, one read of the target every 2 s for each copier, and one DescribeConfigs for each topic of a fetch with holes. A forklog source
 also describes the topic then, and before a first copy. Not measured.
 The fourth fix adds tagged fields to the log's state, and a step at protocol version 7. A process reads all copies' states every 2 s. The first copy of a compacted topic is followed by one more read of both clusters.

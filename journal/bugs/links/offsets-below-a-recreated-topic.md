@@ -12,4 +12,6 @@ first offset if a fetch shows that the source serves it. An offset that retentio
 
 **Tests.** `test_offset_of_an_earlier_source_topic_becomes_the_first_offset`, `test_consumer_below_the_first_offset_reaches_the_end_of_an_empty_partition`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_offset_of_an_earlier_source_topic_becomes_the_first_offset` with release 0.4.
+
 **Cost.** One fetch in each round of group offsets, for each partition with such an offset. Not measured.

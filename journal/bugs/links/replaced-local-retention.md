@@ -13,4 +13,6 @@ a process keeps the placeholders until the target is at protocol version 7.
 
 **Test.** `test_local_retention_outlasts_a_change_of_the_source_policy`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_local_retention_outlasts_a_change_of_the_source_policy` with release 0.4.
+
 **Cost.** A real -1 under `compact` looks like that placeholder, so its next change does not replace a local value either.

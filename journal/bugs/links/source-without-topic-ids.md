@@ -8,4 +8,6 @@
 
 **Test.** `test_source_that_cannot_fetch_by_topic_id_is_refused`, with a proxy that lowers the source's Fetch version.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_source_that_cannot_fetch_by_topic_id_is_refused` with release 0.4.
+
 **Cost.** Such a source cannot be linked, and an existing link from one copies nothing with this release's `link run`.

@@ -11,6 +11,8 @@ that sends another cluster's. An error code would make the client ask that node 
 
 **Tests.** `test_producer_of_another_cluster_is_disconnected`, `ids_stay_unique_and_keep_their_time_whether_or_not_the_tag_fits`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_node_refuses_a_client_of_another_default_cluster` with release 0.4.
+
 **Cost.** A producer that outlives its cluster's erasure times out until it is restarted; the node logs why. Each batch's header is parsed once more; not measured.
 
 ## What remains

@@ -68,3 +68,9 @@ A scenario with a few thousand tails and slow simulated links did not show the d
 **Test.** `recovery_from_a_map_with_an_announced_split_records_the_split_once`.
 
 **Cost.** One copy of the map for each recovery.
+
+## Verdict on the replaced script
+
+A model-written tester, who wrote neither, compared `test_split_is_refused_above_the_default_tail_limit` with `fork_tails_prolong_split`. **It is right for the refusal, and weaker than the script.**
+It has the script's topic and records, and the default limit. It checks the exact count in the error, and that no shard was added. It depends on no timing.
+But it has one node and no production load, so nothing checks the script's bound of 6 s for a split that is accepted. Such a bound would assert a speed, so only the measurements above support it.

@@ -10,4 +10,6 @@
 
 **Test.** `skipped_sequence_is_accepted_only_in_the_session_that_skipped_it`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `skipped_sequence_is_accepted_only_in_the_session_that_skipped_it` with the fix disabled.
+
 **Cost.** 4 bytes of memory for each recent batch. A kafkajs send fails if it rewinds into the gap after a reconnection. Not measured.

@@ -20,5 +20,7 @@ once, with the `NOT_LEADER_OR_FOLLOWER` that it gave before. A change of the ret
 
 **Test.** `tests/consistency/test_resumed_nodes.py`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_requests_follow_the_new_configs`, `test_keyed_append_follows_the_new_partitioner` with release 0.4.
+
 **Cost.** A node with producers asks two peers every 225 ms, and the first append after 450 ms without one waits for a round trip. A draining node needs
 a round for each request. Such a change of configs takes up to 3.5 s while a node is silent, and fails with a retriable error while most of a shard is. Not measured.

@@ -10,4 +10,6 @@
 
 **Tests.** `crates/simulator/tests/scenarios/timestamp_bounds.rs`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `new_epoch_follows_a_deleted_batch_of_an_archived_producer` with the fix disabled.
+
 **Cost.** 8 bytes of memory for each recent batch. Not measured.

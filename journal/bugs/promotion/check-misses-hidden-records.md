@@ -20,4 +20,6 @@ Storing the stable offset with each run of the merge list was not built: it chan
 **Test.** `tests/forks/test_promotion_checks.py`: `test_continuous_fork_has_not_seen_records_behind_an_open_transaction`, `test_continuous_fork_has_not_seen_records_behind_its_own_transaction`,
 `test_fork_without_the_records_of_an_open_transaction_conflicts_with_it` and `test_purged_tombstone_below_the_fork_point_refuses_the_promotion`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_continuous_fork_has_not_seen_records_behind_an_open_transaction`, `test_fork_without_the_records_of_an_open_transaction_conflicts_with_it`, `test_purged_tombstone_below_the_fork_point_refuses_the_promotion` with release 0.4.
+
 **Cost.** If the parent has had transactions, up to one section of reads for each section in which the fork wrote. Not measured.

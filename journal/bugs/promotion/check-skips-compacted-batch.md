@@ -10,4 +10,6 @@
 
 **Test.** `test_check_compares_each_record_of_a_compacted_batch`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_check_compares_each_record_of_a_compacted_batch` with release 0.4.
+
 **Cost.** Not measured.

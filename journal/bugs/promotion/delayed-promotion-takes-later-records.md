@@ -15,4 +15,6 @@ Counting the transit against the request would refuse a client that appends and 
 
 **Test.** `test_delayed_promotion_takes_no_later_record`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_delayed_promotion_takes_no_later_record` with release 0.4.
+
 **Cost.** A connection that was idle while others wrote the fork needs a second request. Apply reads the clock and updates a small map for each entry. Not measured.

@@ -16,4 +16,6 @@ A check reads the pending records, so `pending_record_count` counts those, and `
 **Test.** `test_check_unchanged_ignores_an_aborted_transaction`, `test_report_counts_only_offsets_with_records` and
 `test_insertion_after_offsets_without_records_gets_the_previous_timestamp`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_check_unchanged_ignores_an_aborted_transaction`, `test_insertion_after_offsets_without_records_gets_the_previous_timestamp`, `test_report_counts_only_offsets_with_records` with release 0.4.
+
 **Cost.** `unchanged` reads up to 256 KiB before it refuses. Not measured.

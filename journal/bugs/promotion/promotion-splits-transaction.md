@@ -13,4 +13,6 @@ Promoting within a transaction of the parent would keep both promises. It needs 
 
 **Test.** `test_skip_conflicts_takes_no_part_of_a_transaction` and `test_late_conflict_splits_no_transaction`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_late_conflict_splits_no_transaction`, `test_skip_conflicts_takes_no_part_of_a_transaction` with release 0.4.
+
 **Cost.** A record that arrives within that window is followed by the fork's, with the status `promoted_with_conflict`.

@@ -13,4 +13,6 @@ documents the status 120 for that. A forked child of `multiprocessing` has no su
 
 **Test.** `test_unseen_failure_sets_the_exit_status`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_unseen_failure_sets_the_exit_status` with the package of release 0.4.
+
 **Cost.** The status 120 replaces any other. A process that is killed, such as a pool's worker at `terminate()`, still reports nothing.

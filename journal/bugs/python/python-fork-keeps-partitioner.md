@@ -10,4 +10,6 @@
 
 **Test.** `test_fork_handle_follows_the_partitioner_of_its_topic`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_fork_handle_follows_the_partitioner_of_its_topic` with the package of release 0.4.
+
 **Cost.** One DescribeConfigs every 5 s for a fork with keyed appends, as for a topic. Not measured.

@@ -10,4 +10,6 @@
 
 **Test.** `test_query_leaves_a_failure_to_flush_and_close`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_query_leaves_a_failure_to_flush_and_close` with the package of release 0.4.
+
 **Cost.** None.

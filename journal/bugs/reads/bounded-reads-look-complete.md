@@ -18,5 +18,7 @@ A search's cursor has the cuts of its partition, so that it gets no part of a tr
 **Tests.** `tests/http_api/test_complete_reads.py`. The derived checker now reads compacting topics with kafka-python too, checks the condition of each refusal, and compares a sequence up to
 the fault that stopped a fork. It requires a query to have each record that was committed before it. In two runs of 90 s with faults, these checks held; one run failed `progress`, since its transactional service hung.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** 4 tests with release 0.4.
+
 **Cost.** A stream without `follow` fails if a transaction below its end stays open for 20 s. A bounded read fails whenever a pass goes beyond its end,
 also if no key was lost. A search, a stream and the two clients take one more round at their end, which for `replay_records` needs the controller, as its start does, and a negative offset reads its records twice. Speed was not measured.

@@ -24,3 +24,7 @@ A stream with `end_offset` now reads the horizon before its first page, and a st
 **Tests.** `test_stream_fails_if_compaction_passes_its_requested_end`. Two of its three cases fail without the second fix. `test_stream_fails_if_a_pass_ends_during_its_first_page` depends on a race to fail without the third.
 
 **Cost.** One more empty read at the end of such a stream, and one before a stream with `end_offset`. A long stream below the horizon of a topic with frequent passes can fail repeatedly; a fork or pages read it.
+
+**Verdict on the replaced script.** A model-written tester, who wrote neither, found `test_stream_fails_if_compaction_passes_its_requested_end` **at least as strict** as `stream_below_horizon_loses_key`.
+Its case with an earlier pass has the script's history. It also requires the error's text, where the script accepted any broken stream, and that an undisturbed stream below the horizon has all 41 records.
+With only the second fix's comparison disabled, exactly that case failed. `test_stream_fails_if_a_pass_ends_during_its_first_page` failed in one run with release 0.4, and can pass by chance without its fix.

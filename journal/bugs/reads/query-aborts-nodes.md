@@ -15,4 +15,7 @@ budget is reported afterwards. The authorizer is a plain callback that reads onl
 `each_memory_limit_gives_the_result_or_a_refusal` steps through the limits. It also showed that a lack of memory was reported as "no such table".
 `test_queries_that_ended_nodes_get_a_result_or_an_error` runs both queries on nodes.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_queries_that_ended_nodes_get_a_result_or_an_error` with release 0.4;
+`each_failed_allocation_gives_the_result_or_a_refusal` with the fix disabled.
+
 **Cost.** A budget can be exceeded by one value of at most 2 MiB before the refusal. Speed was not measured.

@@ -31,6 +31,9 @@ Only the node types that `is_scalar_form` lists move into a fragment.
 one with `ISNULL`. After it, 1 of 59,677 did: an error of a computed `ESCAPE` for a filtered row, which is now left whole too. `crates/query/tests/engine.rs` and
 `test_floats_are_exact` cover the values.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** 4 tests with the fix disabled;
+`test_floats_are_exact` with release 0.4.
+
 **Cost.** Forms that are left whole hold their filtered rows in memory. Joins of moved expressions [lost their index](join-of-subqueries-lacks-index.md) at first.
 Extractions from `->>` or `json_extract` nest about six deep before the limit on expressions. During an upgrade, nodes of release 0.4 still use their own `'now'` and headers.
 Sums of floats depend on the pages in their last digits. Speed was not measured.

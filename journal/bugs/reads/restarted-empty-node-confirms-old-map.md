@@ -11,4 +11,6 @@ but backups and earlier releases would have to know it.
 
 **Test.** `tests/consistency/test_erased_nodes.py`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_restart_does_not_confirm_an_old_map` with release 0.4.
+
 **Cost.** Until then, a restart finds its peers through its settings, as the first start did.

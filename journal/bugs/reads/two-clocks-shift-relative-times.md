@@ -11,4 +11,6 @@ is wrong, as before. Once the drift exceeds 2 s, relative times and default time
 
 **Test.** `two_clocks_that_drift_apart_give_no_time_until_they_agree`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `two_clocks_that_drift_apart_give_no_time_until_they_agree` with the fix disabled.
+
 **Cost.** With one of three nodes down and a clock that has drifted over 2 s since then, HTTP appends without timestamps fail until the clock is corrected or the node returns. Not measured.

@@ -39,6 +39,9 @@ So one of the two bugs remains for each state of the offset. The nodes refuse wh
 
 **Tests.** `test_aiokafka_with_its_own_assignment_replaces_a_reset_on_a_new_connection`, the two expected failures in `former_members.rs`, `test_running_aiokafka_member_continues_from_the_restored_offset`, `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection`, `former_member_on_a_new_connection_replaces_no_reset_or_restored_offset` and `test_replay_node_remembers_that_its_client_has_lost_its_membership`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection`, `test_running_aiokafka_member_continues_from_the_restored_offset` with release 0.4;
+`former_member_does_not_undo_a_reset`, `former_member_on_a_new_connection_replaces_no_reset_or_restored_offset` with the fix disabled.
+
 **Cost.** An evicted aiokafka member gets the records since its last commit again. A former aiokafka member that assigns its own partitions at explicit offsets must fetch the group's offsets before it commits.
 So must an aiokafka consumer with its own assignment whose first commit after a reset is on a new connection, if the group may have had members. The filter takes 8 KiB in each shard with classic members. Its commits on such a connection take a confirmed read, and a mark takes 13 bytes on disk. Not measured.
 

@@ -13,5 +13,7 @@ Metadata has no broker, and a new credential names the storage nodes.
 
 **Test.** `test_restored_cluster_names_no_replay_node_of_its_original`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_restored_cluster_names_no_replay_node_of_its_original` with release 0.4.
+
 **Cost.** It changes what `RecordRestore` applies, so a restore now sets protocol version 7 and writes a state file of version 5.
 Release 0.4 refuses a directory that this release has restored.

@@ -35,6 +35,8 @@ since production does not depend on the store.
 and `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`.
 On real processes, `test_node_that_was_paused_during_a_claim_acknowledges_no_append` fails with release 0.4, whose resumed node answers 200.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`, `old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing` with the fix disabled.
+
 **Cost.** A tagged field at protocol version 7. `claim-objects` in a drill now stops the original; the manual says how to undo that. The command takes 10 s, and
 an idle node sends three times as many requests to the store.
 

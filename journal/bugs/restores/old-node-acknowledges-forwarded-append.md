@@ -11,4 +11,6 @@ so it changes no order and adds no error. A promotion also waits before it propo
 
 **Test.** `resumed_leader_acknowledges_no_write_before_it_has_tried_to_read_the_owner`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `resumed_leader_acknowledges_no_write_before_it_has_tried_to_read_the_owner` with the fix disabled.
+
 **Cost.** While the store hangs, those writes wait up to 2 s after a node's start or a pause of over 4 s, as appends did. Each reads the boot clock once more. Not measured.

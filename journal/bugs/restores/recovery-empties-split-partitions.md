@@ -63,4 +63,18 @@ A restore loses no part, by reasoning: `check_one_time` accepts only a state tha
 `survivor_that_has_missed_one_split_and_imported_an_unfinished_one_keeps_the_records_of_both`,
 `survivor_that_has_freed_the_moved_records_of_a_split_finishes_it_from_the_copies`, `survivor_that_has_freed_the_moved_records_of_a_split_continues_its_child_empty` and `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `survivor_that_lacks_the_import_of_a_finished_split_keeps_the_records_of_its_parent`, `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted` with the fix disabled.
+
 **Cost.** Protocol version 7. The moved partitions serve only after the second copy. A transaction's state has up to 13 more bytes. Not measured.
+
+## Second verdict on pending markers
+
+Another model-written tester, who wrote neither the code nor the argument, tried to break it by reading. **It holds for a commit that was decided before the loss, and not for one that is decided during the outage.**
+
+- The argument starts from a decided transaction. But an intact coordinator decides a commit whose participant has had no majority for any length of time, and so exposes the other parts itself.
+  It could first confirm each participant's shard, as a node does for kafkajs with `DescribeTransactionBatches`. The transaction would then still be open at the recovery, which aborts it whole.
+  That needs no clock. It would cost a round in each commit, and readers of the intact partitions would wait for the outage or the transaction's timeout. It was not built.
+  So 5 of 6 records after such a commit are an open bug, whatever its response, and no limit. Only a loss between that confirmation and the markers would remain.
+- For a commit that was decided earlier, no third outcome was found.
+- The claim on restores needs the groups to connect all nodes, since `check_one_time` compares only the members of one group. The initial placements of 2 and 48 shards on six nodes do.
+  Two sets of nodes without a common shard or controller could be backed up at different times, and split a transaction. That was not run.

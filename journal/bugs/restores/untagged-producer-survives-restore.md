@@ -10,4 +10,6 @@
 
 **Tests.** `burst_gets_tagged_ids_of_its_own_second_and_leaves_half_to_production`, `initialization_replaces_a_producer_id_without_a_tag`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `burst_gets_tagged_ids_of_its_own_second_and_leaves_half_to_production`, `initialization_replaces_a_producer_id_without_a_tag` with the fix disabled.
+
 **Cost.** [A limit on the IDs of each second](../producers/agent-delays-production-producer.md). Not measured.

@@ -10,4 +10,6 @@
 
 **Test.** `test_full_listener_closes_its_oldest_anonymous_connection`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_full_listener_closes_its_oldest_anonymous_connection` with release 0.4.
+
 **Cost.** A lock at the start and the end of each handshake; not measured. A sender that opens `max_connections` sockets every second still fills the listener.

@@ -10,4 +10,6 @@
 
 **Test.** `open_peer_connection_ends_exactly_if_its_authority_is_removed`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `open_peer_connection_ends_exactly_if_its_authority_is_removed` with the fix disabled.
+
 **Cost.** One atomic load for each read and write; not measured. The last step of a rotation ends the connections that were opened with the old certificates, and the nodes connect again.

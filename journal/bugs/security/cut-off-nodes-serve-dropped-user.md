@@ -21,6 +21,8 @@ from any peer. The command does not report success before all storage nodes have
 
 **Test.** `test_only_services_are_served_without_the_controller`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_only_services_are_served_without_the_controller` with release 0.4.
+
 **Cost.** An authenticated agent's reads of topics, and all traffic of an administrator other than `admin`, stop at most 5 s after the controller does. One of their requests in 5 s waits for
 a round trip to the controller. Not measured.
 

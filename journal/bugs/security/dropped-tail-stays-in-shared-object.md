@@ -15,4 +15,6 @@ The audit's other case is that of [orphaned blobs](orphaned-blobs-outlive-erasur
 
 **Test.** `the_tail_of_a_dropped_fork_leaves_an_object_that_it_shares`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `the_tail_of_a_dropped_fork_leaves_an_object_that_it_shares` with the fix disabled.
+
 **Cost.** An object is copied at most once for each sweep. Not measured.

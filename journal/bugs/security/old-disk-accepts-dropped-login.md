@@ -14,5 +14,7 @@ A node that is a quorum of its stored map alone grants no lease until the contro
 
 **Tests.** `test_old_disk_alone_serves_no_dropped_user`, for both copies.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_old_disk_alone_serves_no_dropped_user` with release 0.4.
+
 **Cost.** A node that restarts without its peers shows its status and metrics only to `admin`, and so does a replay node without a lease. A one-node cluster
 answers Metadata only once its controller leads. Not measured.

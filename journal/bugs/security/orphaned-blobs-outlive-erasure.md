@@ -12,4 +12,6 @@ A sweep then reads the blob maps of the segments that refer to it, and erases ev
 
 **Test.** `blobs_that_a_crash_or_a_repair_leaves_without_a_segment_are_erased`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `blobs_that_a_crash_or_a_repair_leaves_without_a_segment_are_erased` with the fix disabled.
+
 **Cost.** A start reads each blob map a second time, in the background, and punches the holes of deleted segments again. Not measured.

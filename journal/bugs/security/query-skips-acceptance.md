@@ -10,4 +10,6 @@
 
 **Test.** `test_administrator_queries_only_an_accepted_fork`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_administrator_queries_only_an_accepted_fork` with release 0.4.
+
 **Cost.** An authenticated administrator must accept another user's fork before a query of it.

@@ -12,4 +12,6 @@ administrator has set its password. `--keep-credentials` is for an operator who 
 
 **Test.** `test_restore_revokes_credentials_and_shares`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_restore_revokes_credentials_and_shares` with release 0.4.
+
 **Cost.** After a restore, services wait until `admin` has set their passwords. A tagged field in the plan, the map and the command, with protocol 7, which every restored cluster has.

@@ -24,3 +24,11 @@ Both pass, and both fail with `max_protocol_version=6`, which turns the fix off.
 - The last append has 40 s instead of 15 s.
 
 The tester proposed the script's two limits. They were not adopted, since they would assert a speed, and a loaded host can exceed them.
+
+## Verdict on the changes to the harness
+
+Another model-written tester, who wrote neither, read the changes to `tests/support/node.py` and `kafkajs_driver.py` since `91245406`. **Neither weakens a test.**
+
+- `is_ready` gives the same results as before. It now also reads the short body. `has_started` compares that with the text of `check_readiness`; after a change of that text, the wait would end early, as it did before this fix.
+- Only `initialize` waits for it, and a node that exits still fails the following command. The wait hides the timeout of `cluster init` from all tests, so that remainder has none.
+- `kafkajs_driver.py` lost only `format_batch`, whose sole caller was the script of a fixed bug.

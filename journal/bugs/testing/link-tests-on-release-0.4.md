@@ -3,7 +3,7 @@
 **Found by** a model-written audit of the fixes' evidence.
 
 **Check.** Each Python test that an entry of `links/` named, and all of `test_link_transactions.py`, ran once against release 0.4, apart from those that need a Kafka broker. Of 62 cases, 43 failed, 13 passed, and 6 are expected failures.
-No Rust test was run without its fix.
+A [later check](tests-without-their-fixes.md) ran Rust tests without their fixes.
 
 | Result with release 0.4 | Tests |
 | --- | --- |

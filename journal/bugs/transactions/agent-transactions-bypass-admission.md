@@ -18,4 +18,7 @@ The refusal is `COORDINATOR_LOAD_IN_PROGRESS`, which clients already get during 
 **Tests.** `agent_ends_its_transaction_but_adds_nothing_while_forks_lack_disk_space`, `long_names_count_against_the_participants_of_agents`, `test_abort_is_charged_for_each_partition` and
 `test_concurrent_listings_stay_within_the_memory_limit`, whose listings took 193 MiB on release 0.4 and 25 MiB with the fix. No test asserts the speed of the index.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_abort_is_charged_for_each_partition` with release 0.4;
+`agent_ends_its_transaction_but_adds_nothing_while_forks_lack_disk_space`, `long_names_count_against_the_participants_of_agents` with the fix disabled.
+
 **Cost.** An agent's addition of 2,000 partitions takes about 90 ms of the pacer's initial rate, by calculation, and so does its end. Not measured.

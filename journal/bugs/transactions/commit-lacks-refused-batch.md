@@ -20,4 +20,6 @@ Two refusals are not recorded. Java and kafka-python split a batch of several re
 
 **Tests.** `tests/transactions/test_refused_batches.py`, `refused_batch_leaves_only_the_abort_of_its_transaction`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_transactions_are_whole_after_an_oversized_record_and_an_abort`, `test_commit_fails_after_the_recreation_of_a_topic` with release 0.4.
+
 **Cost.** One Raft commit for each refused request. A delayed batch that is finally refused can fail its producer's next transaction. Not measured.

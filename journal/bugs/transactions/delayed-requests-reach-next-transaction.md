@@ -27,4 +27,6 @@ That is safe, but would stop any client without a name that keeps asking one nod
 
 **Tests.** `tests/transactions/test_delayed_coordinator_requests.py`; `test_commit_succeeds_on_a_new_connection` and `test_delayed_offsets_of_an_abort_do_not_join_the_next_transaction` in `test_kafkajs_transactions.py`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_delayed_offsets_of_an_abort_do_not_join_the_next_transaction` with release 0.4.
+
 **Cost.** One more call between nodes for each coordinator request through a replay node. Not measured.

@@ -10,4 +10,6 @@
 
 **Tests.** `delayed_batch_does_not_commit_after_the_eviction_of_its_abort`, `agent_with_many_ids_evicts_only_its_own_idle_ones`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `delayed_batch_does_not_commit_after_the_eviction_of_its_abort`, `agent_with_many_ids_evicts_only_its_own_idle_ones` with the fix disabled.
+
 **Cost.** After an abort, a client that keeps its epoch gets one retriable error in each partition, not only in the aborted ones. An evicted librdkafka producer must be replaced. Not measured.

@@ -39,5 +39,7 @@ A review by someone other than its author tried to break this argument, against 
 
 **Tests.** `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` and `test_delayed_batch_that_arrives_first_commits_only_if_it_equals_the_own_one` in `tests/transactions/test_kafkajs_transactions.py`.
 
+**[Seen to fail](../testing/tests-without-their-fixes.md).** `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` with release 0.4.
+
 **Cost.** After an abort, kafkajs must abort a transaction in which it uses a new connection and then loses it, [unless its batch was stored](kafkajs-stops-after-lost-response.md).
 It must also abort one in which it reconnects or a leader moves, and then sends to a topic with several partitions (`test_reconnection_after_an_abort_fails_no_send_with_keys`). Not measured.
