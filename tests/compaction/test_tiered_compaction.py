@@ -7,12 +7,13 @@ from pathlib import Path
 import confluent_kafka
 
 from support.clients import ConfluentClient
-from support.cluster import run_cluster
+from support.cluster import Cluster, run_cluster
 from support.usage import sum_metric
 from support.waiting import TIMEOUT_S, wait_until
 
 KEY_COUNT = 200
 VALUE_SIZE = 500
+MAX_LAG_MS = 1500
 # Offset, key and value.
 KeyedRecord = tuple[int, bytes, bytes | None]
 
@@ -51,16 +52,25 @@ def wait_for_records(servers: str, expected: list[KeyedRecord]) -> None:
     wait_until(lambda: read_records(servers, "state") == expected, "compaction")
 
 
+def set_max_lag(cluster: Cluster, lag_ms: int) -> None:
+    cluster.run_text_command("topic", "alter", "state", f"--config=max.compaction.lag.ms={lag_ms}")
+
+
 def test_store_and_replay_node_serve_each_base(tmp_path: Path) -> None:
     settings = ["initial_shard_count=1", "segment_size_kb=64", "local_retention_ms=100"]
     settings += [f"object_store_url=file://{tmp_path}/objects", "object_manifest_chunks=2"]
     with run_cluster(tmp_path, settings, replay_node_count=1) as cluster:
         servers = cluster.storage_bootstrap_servers
         storage, history, forks = ConfluentClient(servers), [], {}
-        configs = {"cleanup.policy": "compact", "max.compaction.lag.ms": "1500"}
+        configs = {"cleanup.policy": "compact", "max.compaction.lag.ms": str(MAX_LAG_MS)}
         storage.create_topic("state", 1, configs | {"compression.type": "lz4"})
         storage.create_fork("continuous", "state", mode="continuous")
         for node_id in cluster.storage_nodes:
+            is_last_round = node_id == max(cluster.storage_nodes)
+            if is_last_round:
+                # The forks can hold four bases. A pass then needs as many new bytes as the current
+                # base has, which a pass during the appends would not leave.
+                set_max_lag(cluster, 3_600_000)
             history += overwrite_keys(servers, len(history))
             # The replay node caches and merges the records that the next pass replaces.
             records = read_records(cluster.bootstrap_servers, "state")
@@ -68,6 +78,8 @@ def test_store_and_replay_node_serve_each_base(tmp_path: Path) -> None:
             storage.create_fork(f"before-{node_id}", "state")
             forks[f"before-{node_id}"] = read_records(servers, f"before-{node_id}")
             assert select_latest(forks[f"before-{node_id}"]) == select_latest(history)
+            if is_last_round:
+                set_max_lag(cluster, MAX_LAG_MS)
             cluster.kill_nodes([node_id])
             wait_for_records(servers, select_latest(history))
             cluster.restart_nodes([node_id])
