@@ -42,8 +42,10 @@ Model-written testers and developers reported these after the fixes. None has a 
 | A stream with `follow` and `end_offset` can fail after its last record, if a trim or a drop precedes its last read | By reading |
 | The derived checker's `read_with_librdkafka` does not compare its end with the compaction horizon | By reading |
 | With exactly-once and a connector's own `offsets.storage.topic`, Kafka Connect 4.3's `DELETE /offsets` times out after 90 s | Also with release 0.4. It follows an `IllegalStateException` inside Connect |
-| A promotion that directly followed its client's append, on a new connection, was `incomplete` (`test_promotion_splits_batches_for_the_limit`) | Once, at a load average of 170. Probably the [stalled listener](../late-requests/stalled-listener-refuses-new-connection.md) |
-| A Java consumer printed no record within 60 s of its start (`test_consumer_with_epochs_skips_no_record_under_name_reuse`) | Once, at a load average of 170. Not traced |
+| A promotion of 1,000 records was `incomplete` (`test_promotion_splits_batches_for_the_limit`) | Once, at a load average of 170. Its message began with `0 o`, so it was a timeout after 6 s or an interruption, and not the refusal of a late request. 165 repetitions took at most 0.8 s |
+| A Java consumer printed no record within 60 s of its start (`test_consumer_with_epochs_skips_no_record_under_name_reuse`) | Once, in the same run. The test took 91 s, and another Java consumer takes 30 s to close, so that one was probably ready only after about 60 s too. Three repetitions passed |
+| `test_history_is_complete_and_in_order_after_a_leader_is_killed` had no finished task | Once, at a load average above 200. Its agents run under `SCHED_IDLE`, and have 5 s. No check of the records failed |
+| Both cases of `test_connect_resumes_from_compacted_topics` and `test_python_package_replays_every_partition_of_a_stopped_fork` timed out | In that run. Both cases had reached their second worker. At a load average of 70, the tests take 31 s and 11 s |
 | The only node started despite corrupt checkpoints (`test_only_node_starts_with_a_corrupt_checkpoint`) | Once, at a load average of 170. It had probably stopped before it depended on the first one, so that expected failure is not strict |
 | kafka-python 2.3 times out in its next transaction after a node has closed its idle connection to the coordinator | Also with release 0.4. It looks like a bug of that client |
 | A first `cluster init` printed "The cluster already exists" | 2 of 2 runs with throttled nodes, presumably from its own retry |
