@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import pytest
+from confluent_kafka import TopicPartition
 from kafka.protocol.admin import DeleteGroupsRequest
 from kafka.protocol.consumer import OffsetCommitRequest, OffsetDeleteRequest
 from kafka.protocol.metadata import ApiVersionsRequest, FindCoordinatorRequest
@@ -14,6 +15,7 @@ from kafka.protocol.metadata import ApiVersionsRequest, FindCoordinatorRequest
 from support.clients import ConfluentClient
 from support.cluster import Cluster, run_cluster
 from support.raw import Connection, retry_request
+from support.transactions import open_consumer
 from support.waiting import wait_until
 
 COORDINATOR_LOAD_IN_PROGRESS = 14
@@ -153,3 +155,38 @@ def test_go_client_gets_only_the_refusals_that_it_retries(
             assert admin.receive_frame() is None
         else:
             assert admin.call(offset_deletion).error_code == expected_codes[1]
+
+
+class LateResetError(Exception):
+    """A reset that can precede a member's commit has replaced it."""
+
+
+@pytest.mark.parametrize(
+    "software_name",
+    [
+        "kgo",
+        pytest.param(
+            "sarama",
+            marks=pytest.mark.xfail(
+                strict=True, raises=LateResetError, reason="docs/known-issues.md"
+            ),
+        ),
+    ],
+)
+def test_reset_by_a_go_client_is_refused_after_a_later_commit_of_a_member(
+    cluster: Cluster, confluent: ConfluentClient, name: str, software_name: str
+) -> None:
+    confluent.create_topic(name, 1)
+    address = find_coordinator_address(cluster, "service", name)
+    version = {"kgo": "v1.22.4", "sarama": "v1.62.0"}[software_name]
+    software = {"client_software_name": software_name, "client_software_version": version}
+    with contextlib.closing(Connection(address)) as admin:
+        admin.call(ApiVersionsRequest(version=3, **software))
+        with contextlib.closing(open_consumer(cluster, name)) as member:
+            member.subscribe([name])
+            wait_until(lambda: member.poll(0.05) and member.assignment(), "the assignment")
+            member.commit(offsets=[TopicPartition(name, 0, 0)], asynchronous=False)
+        error_code = admin.commit_offset(name, name, 0).error_code
+    if error_code == 0:
+        raise LateResetError
+    assert error_code == COORDINATOR_LOAD_IN_PROGRESS

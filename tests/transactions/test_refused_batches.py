@@ -12,11 +12,16 @@ import confluent_kafka
 import kafka
 import pytest
 from kafka.protocol.metadata import FindCoordinatorRequest
-from kafka.protocol.producer import AddPartitionsToTxnRequest, EndTxnRequest
+from kafka.protocol.producer import (
+    AddOffsetsToTxnRequest,
+    AddPartitionsToTxnRequest,
+    EndTxnRequest,
+    TxnOffsetCommitRequest,
+)
 
 from support.cluster import Cluster, run_cluster
 from support.proxy import HookProxy
-from support.raw import RawClient, retry_request
+from support.raw import Connection, RawClient, retry_request
 from support.tcp_proxy import Link
 from support.transactions import read_committed, start_producer, write_value
 from support.waiting import TIMEOUT_S
@@ -206,6 +211,43 @@ def test_client_id_identifies_kafka_python_without_api_versions(
     connection.call(AddPartitionsToTxnRequest(version=1, **addition))
     response = connection.call(EndTxnRequest(version=1, committed=True, **fields))
     assert response.error_code == expected_code
+
+
+@pytest.mark.parametrize("client_id", ["kafka-python-producer-1", "billing"])
+def test_only_kafka_python_2_gets_no_refusal_of_its_offsets_after_an_abort(
+    raw: RawClient, topic: str, client_id: str
+) -> None:
+    """It hangs after any error of TxnOffsetCommit. A delayed copy is still refused."""
+
+    def connect_coordinator(key_type: int) -> Connection:
+        lookup = FindCoordinatorRequest(version=3, key=topic, key_type=key_type)
+        node_id = retry_request(lambda: raw.connect_node().call(lookup)).node_id
+        connection = raw.connect_node(node_id, client_id=client_id)
+        connection.call(lookup)
+        return connection
+
+    def stage_offset(connection: Connection) -> Any:
+        topic_type = TxnOffsetCommitRequest.TxnOffsetCommitRequestTopic
+        partition = topic_type.TxnOffsetCommitRequestPartition(committed_offset=0)
+        topics = [topic_type(name=topic, partitions=[partition])]
+        request = TxnOffsetCommitRequest(version=2, group_id=topic, topics=topics, **fields)
+        return connection.call(request).topics[0].partitions[0]
+
+    coordinator, current, delayed = map(connect_coordinator, [1, 0, 0])
+    producer = retry_request(lambda: coordinator.init_producer(topic))
+    fields = {
+        "transactional_id": topic,
+        "producer_id": producer.producer_id,
+        "producer_epoch": producer.producer_epoch,
+    }
+    addition = AddOffsetsToTxnRequest(version=1, group_id=topic, **fields)
+    retry_request(lambda: coordinator.call(addition))
+    retry_request(lambda: stage_offset(current))
+    retry_request(lambda: coordinator.call(EndTxnRequest(version=1, committed=False, **fields)))
+    retry_request(lambda: coordinator.call(addition))
+    refusal_code = kafka.errors.CoordinatorLoadInProgressError.errno
+    assert stage_offset(current).error_code == (refusal_code if client_id == "billing" else 0)
+    assert stage_offset(delayed).error_code == refusal_code
 
 
 def test_unrecognized_kafka_python_commits_after_a_reconnection_to_its_coordinator(

@@ -176,6 +176,12 @@ impl ClientProfile {
         }
     }
 
+    /// kafka-python 2 hangs after any error of TxnOffsetCommit. It sends an unanswered request's offsets
+    /// again, also in the next transaction, so no abort separates a delayed request from its retry.
+    pub fn keeps_unanswered_offsets(&self) -> bool {
+        self.has_kafka_python_client_id && !self.is_kafka_python
+    }
+
     /// Whether it repeats OffsetDelete after a closed connection, and after no error.
     pub fn retries_offset_deletion_only_after_close(&self) -> bool {
         self.franz_go_version.is_some_and(|version| version < MIN_RETRYING_FRANZ_GO_VERSION)

@@ -305,10 +305,13 @@ impl GroupBackend for Backend {
         producer: TransactionalProducer,
         (group_key, offsets): (GroupKey, Vec<(PartitionId, CommittedOffset)>),
     ) -> BoxFuture<'static, Result<(), BackendError>> {
-        let TransactionalProducer { transactional_id, producer_id, epoch, origin } = producer;
+        let TransactionalProducer { transactional_id, producer_id, epoch, origin, checks_aborts } =
+            producer;
         // The request may precede an abort. The coordinator has already checked it against earlier terms.
         let effects = RequestEffects::for_transaction(&group_key, Some((producer_id, epoch)));
-        if self.access.cluster.group_aborts.has_change_since(&effects, origin.min_send_instant) {
+        if checks_aborts
+            && self.access.cluster.group_aborts.has_change_since(&effects, origin.min_send_instant)
+        {
             let error = BackendError::Refused(ResponseError::CoordinatorLoadInProgress);
             return Box::pin(async move { Err(error) });
         }

@@ -25,6 +25,9 @@ pub(crate) fn prepare_group_request(
     if client.profile.retries_group_refusals() {
         connection_flags.set_flag(ConnectionFlag::RetriesRefusals);
     }
+    if client.profile.keeps_unanswered_offsets() {
+        connection_flags.set_flag(ConnectionFlag::KeepsUnansweredOffsets);
+    }
     let is_retried = client.profile.retries_group_request(key);
     connection_flags.update_flag(ConnectionFlag::RetriesRequest, is_retried);
     connection_flags.update_flag(

@@ -68,6 +68,9 @@ pub struct TransactionalProducer {
     pub producer_id: i64,
     pub epoch: i16,
     pub origin: SendOrigin,
+    /// Whether the request is refused if it can precede an abort. That is needless for a producer that
+    /// sends an unanswered request's offsets again in its next transaction.
+    pub checks_aborts: bool,
 }
 
 /// A group's offsets at one instant.

@@ -16,6 +16,8 @@ pub enum ConnectionFlag {
     /// The current request's refusal must be COORDINATOR_NOT_AVAILABLE. sarama repeats a request after
     /// COORDINATOR_LOAD_IN_PROGRESS only from 1.62.
     RetriesUnavailableCoordinator,
+    /// See [`crate::TransactionalProducer::checks_aborts`].
+    KeepsUnansweredOffsets,
 }
 
 impl ConnectionFlag {
@@ -25,6 +27,7 @@ impl ConnectionFlag {
             Self::Closed => "/closed",
             Self::RetriesRequest => "/retries-request",
             Self::RetriesUnavailableCoordinator => "/retries-unavailable-coordinator",
+            Self::KeepsUnansweredOffsets => "/keeps-unanswered-offsets",
         })
     }
 }

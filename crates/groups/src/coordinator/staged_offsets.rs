@@ -13,7 +13,7 @@ use kafka_protocol::messages::{
 };
 
 use super::{Coordinator, get_error_code};
-use crate::{GroupBackend, RequestContext, TransactionalProducer};
+use crate::{ConnectionFlag, GroupBackend, RequestContext, TransactionalProducer};
 
 /// kafkajs sends this version. Of all retriable errors, it repeats the request only after
 /// UNKNOWN_TOPIC_OR_PARTITION, as every other client does too.
@@ -68,6 +68,8 @@ impl<B: GroupBackend> Coordinator<B> {
             producer_id: request.producer_id.0,
             epoch: request.producer_epoch,
             origin: context.origin,
+            checks_aborts: context.origin.is_abandoned
+                || !context.connection_flags.has_flag(ConnectionFlag::KeepsUnansweredOffsets),
         };
         let mut commit = OffsetCommitRequest::default()
             .with_group_id(request.group_id.clone())
