@@ -4,6 +4,7 @@ import contextlib
 import socket
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -174,19 +175,25 @@ class LateResetError(Exception):
     ],
 )
 def test_reset_by_a_go_client_is_refused_after_a_later_commit_of_a_member(
-    cluster: Cluster, confluent: ConfluentClient, name: str, software_name: str
+    tmp_path: Path, name: str, software_name: str
 ) -> None:
-    confluent.create_topic(name, 1)
-    address = find_coordinator_address(cluster, "service", name)
+    def is_assigned() -> bool:
+        member.poll(0.05)
+        return bool(member.assignment())
+
     version = {"kgo": "v1.22.4", "sarama": "v1.62.0"}[software_name]
     software = {"client_software_name": software_name, "client_software_version": version}
-    with contextlib.closing(Connection(address)) as admin:
-        admin.call(ApiVersionsRequest(version=3, **software))
-        with contextlib.closing(open_consumer(cluster, name)) as member:
-            member.subscribe([name])
-            wait_until(lambda: member.poll(0.05) and member.assignment(), "the assignment")
-            member.commit(offsets=[TopicPartition(name, 0, 0)], asynchronous=False)
-        error_code = admin.commit_offset(name, name, 0).error_code
+    with run_cluster(tmp_path, ["initial_shard_count=1"], node_count=1) as cluster:
+        cluster.create_topic(name, 1)
+        address = find_coordinator_address(cluster, "service", name)
+        with contextlib.closing(Connection(address)) as admin:
+            admin.call(ApiVersionsRequest(version=3, **software))
+            retry_request(lambda: admin.commit_offset(name, name, 0))
+            with contextlib.closing(open_consumer(cluster, name)) as member:
+                member.subscribe([name])
+                wait_until(is_assigned, "the assignment")
+                member.commit(offsets=[TopicPartition(name, 0, 0)], asynchronous=False)
+            error_code = admin.commit_offset(name, name, 0).error_code
     if error_code == 0:
         raise LateResetError
     assert error_code == COORDINATOR_LOAD_IN_PROGRESS
