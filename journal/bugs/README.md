@@ -605,6 +605,11 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [The tests of the links' fixes had not been seen to fail](testing/link-tests-on-release-0.4.md)
 - [The derived checker reported two effects of a compaction pass as violations](testing/checker-ignores-compaction-passes.md)
 - [A test's reader took a stopped fork's error for a failure](testing/stopped-fork-error-fails-reader.md)
+- [A new cluster's first leader handed over during a test](testing/first-leader-hands-over.md)
+- [A test waited for a compaction pass that was not due](testing/forks-hold-four-bases.md)
+- [The test of growth failed on a contended host](testing/growth-test-on-a-contended-host.md)
+- [A client of an earlier test reached a later cluster](testing/leaked-client-reaches-later-cluster.md)
+- [Most entries did not record that their tests fail without the fix](testing/tests-without-their-fixes.md)
 
 ## Transactions
 
@@ -633,6 +638,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [kafkajs loses or repeats committed records after a close at its first addition](transactions/kafkajs-first-addition-lost.md)
 - [An idle close of the coordinator's connection fails kafkajs's commit (partly fixed)](transactions/kafkajs-idle-coordinator-fails-commit.md)
 - [A producer from release 0.4 committed a transaction whose start a recovery had lost](transactions/upgraded-producer-commits-lost-transaction.md)
+- [kafka-python 2 hung in its first offsets after an abort](transactions/kafka-python-2-hangs-after-abort.md)
 
 ## State of the bugs of release 0.4.0
 
@@ -644,7 +650,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 225 | 168 | 41 | 13 | 3 |
+| [Later finds](#later-finds) | 225 | 169 | 41 | 12 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
 
@@ -760,7 +766,6 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `delayed_addition_times_out_next_transaction` | Partly fixed: not if the coordinator moves away and back | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md) | `test_delayed_addition_opens_no_transaction`, `test_addition_is_late_after_its_coordinator_has_moved_away_and_back` | One more peer call through a replay node |
 | `kafkajs_cannot_commit_after_reconnection` | Partly fixed: only for a producer of one topic with one partition, whose coordinator has neither moved nor restarted. The script fails, as on release 0.4 | [delayed-requests-reach-next-transaction](transactions/delayed-requests-reach-next-transaction.md), [kafkajs-retry-loses-records](transactions/kafkajs-retry-loses-records.md) | `test_commit_to_a_sole_partition_succeeds_on_a_new_connection`, `test_commit_succeeds_on_a_new_connection`, `test_commit_to_a_sole_partition_succeeds_after_a_restart_of_its_coordinator` | Not measured |
 | `copy_on_fork_fences_production` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/copy_on_fork_fences_production.py) |  |
-| `fork_tails_prolong_split` | Fixed by a refusal | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `test_split_is_refused_above_the_default_tail_limit`, `shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped` | A shard with more than `max_split_tails` tails does not spread, and the status does not say so |
 | `pass_exceeds_batch_limit` | Fixed | [rewritten-batches](compaction/rewritten-batches.md) | `a_large_zstd_batch_keeps_its_distant_repetitions_compressed` | A partition whose batch would exceed 16 MiB stays uncompacted |
 | `open_transactions_refuse_forks` | Fixed | [forks-beside-wide-transactions](forks/forks-beside-wide-transactions.md) | `compact_cuts_of_wide_transactions_fit_a_descriptor` | Not measured |
 | `forks_beside_transactions_exceed_memory` | Fixed | [forks-beside-wide-transactions](forks/forks-beside-wide-transactions.md) | `observation_lists_only_the_writes_to_its_partitions` | Not measured |
@@ -768,6 +773,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `refused_leave_stops_static_member` | Fixed | [refused-leave-stops-static-member](groups/refused-leave-stops-static-member.md) | `static_consumer_departs_on_a_connection_from_before_the_term` | None |
 | `slow_network_stalls_link`, `slow_network_stalls_consume` | Fixed | [slow-network-stalls-client](interfaces/slow-network-stalls-client.md) | `response_that_keeps_arriving_outlasts_the_request_timeout` | A copier starts with fetches of 256 KiB |
 | `recreated_partition_has_no_end` | Fixed | [offsets-below-a-recreated-topic](links/offsets-below-a-recreated-topic.md) | `test_consumer_below_the_first_offset_reaches_the_end_of_an_empty_partition` | Not measured |
+| `fork_tails_prolong_split` | Fixed by a refusal | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `test_split_is_refused_above_the_default_tail_limit`, `shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped` | A shard with more than `max_split_tails` tails does not spread, and the status does not say so |
 | `split_needs_controller` | Fixed | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `split_serves_partitions_and_groups_while_the_controller_commits_nothing` | The parent keeps its copies until the controller returns |
 | `slow_store_stalls_replay` | Fixed | [slow-store-stalls-replay](object-store/slow-store-stalls-replay.md) | `reads_adapt_to_a_slow_link_and_to_its_recovery` | Three reads at a time after an outage |
 | `log_append_time_blocks_producer`, `archived_producer_refused_forever` | Fixed | [timestamp-bounds-refuse-new-epoch](producers/timestamp-bounds-refuse-new-epoch.md) | [`timestamp_bounds.rs`](../../crates/simulator/tests/scenarios/timestamp_bounds.rs) | 8 bytes for each recent batch; an archived retry gets no append time |
@@ -804,7 +810,6 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `parent_epoch_lowers_fork_offset` | Open: a regression of the raised epochs of forks; no fix was attempted | [parent-epoch-lowers-fork-offset](restores/parent-epoch-lowers-fork-offset.md) | `test_commit_to_a_fork_with_the_epoch_of_its_restored_parent_is_kept` |  |
 | A commit that waits for a forced recovery succeeds without a lost record | Open: no fix was attempted | [pending-commit-succeeds-after-recovery](restores/pending-commit-succeeds-after-recovery.md) | `test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records` |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
-| `returned_coordinator_refuses_commit` | Open: a regression of the count of lookups; no fix was attempted | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | [Expected failure](../../tests/known_bugs/returned_coordinator_refuses_commit.py) |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and a tester found that its proof covers only checks at the commit | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
@@ -1010,6 +1015,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `aiokafka_consumer_stalls_beside_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `aiokafka_sends_to_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `corrupt_batch_is_missing_from_commit` | Fixed | [commit-lacks-corrupt-batch](transactions/commit-lacks-corrupt-batch.md) | `test_batch_that_is_damaged_in_transit_is_repeated` | A batch that is always corrupt is retried |
+| `returned_coordinator_refuses_commit` | Fixed: no release has it | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | `test_transactions_of_another_coordinator_fail_no_commit` | None |
 | `branch_lookups_refuse_commit` | Fixed: no release has it | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | `test_lookups_of_another_branch_refuse_no_commit_on_a_new_connection` | None |
 | After an abort, a reconnection made kafkajs commit keyed records twice | Fixed | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a reconnection fails a transaction in a topic with several partitions |
 | `kafkajs_second_addition_lost` | Fixed | [kafkajs-second-addition-lost](transactions/kafkajs-second-addition-lost.md) | `test_lost_addition_hides_no_record_of_a_transaction_with_one_participant` | After a reconnection to the coordinator, a commit to one partition can be refused, as in release 0.4 |
