@@ -648,16 +648,17 @@ The audit, also model-written, read the manual, the tests and the code.
 | Source | Bugs | Fixed | Partly fixed | Open | Proven unfixable |
 | --- | ---: | ---: | ---: | ---: | ---: |
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
-| [Set `wrong_answers`](#set-wrong_answers) | 47 | 45 | 2 | 0 | 0 |
+| [Set `wrong_answers`](#set-wrong_answers) | 47 | 44 | 3 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 225 | 169 | 41 | 12 | 3 |
+| [Later finds](#later-finds) | 230 | 174 | 42 | 11 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
-| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 19 | 17 | 32 | 13 |
+| [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 18 | 18 | 32 | 13 |
 
 - A row with several scripts counts once for each. The test of an open bug, and that of a remainder, is an expected failure. A remainder that was found by reading or reasoning has none.
 - A bug is partly fixed if its symptom remains in a case that its entry names.
 - It is proven unfixable only once someone other than the proof's author has checked the proof.
 - The [testers' checks of release 0.5](../testing/release-0.5-check.md) say what was tried, and what was not.
+- Each fixed script of `worst` and `wrong_answers`, and each fixed loss, wrong answer and security hole of the audit, has a test that was [seen to fail](testing/tests-without-their-fixes.md) without its fix.
 - Many fixes apply only at protocol version 7. Costs are reasoned and not measured, unless the entry has figures. A [measurement](../measurements/cost-of-fixes.md) has their total.
 
 #### The scripts on release 0.5
@@ -695,7 +696,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `open_transaction_hides_link_lag` | Fixed | [hidden-lag](links/hidden-lag.md) | `test_lag_counts_the_records_behind_an_open_transaction` | A partition can stop needlessly |
 | `cutover_skips_records_of_recreated_topic` | Fixed | [offsets-below-a-recreated-topic](links/offsets-below-a-recreated-topic.md) | `test_offset_of_an_earlier_source_topic_becomes_the_first_offset` | Not measured |
 | `link_replaces_local_retention` | Fixed | [replaced-local-retention](links/replaced-local-retention.md) | `test_local_retention_outlasts_a_change_of_the_source_policy` | Not measured |
-| `resumed_node_refuses_keyed_retry` | Fixed | [resumed-node-uses-old-configs](producers/resumed-node-uses-old-configs.md) | [`test_resumed_nodes.py`](../../tests/consistency/test_resumed_nodes.py) | Appends need the map lease: a peer round every 225 ms |
+| `resumed_node_refuses_keyed_retry` | Fixed | [resumed-node-uses-old-configs](producers/resumed-node-uses-old-configs.md) | [`test_resumed_nodes.py`](../../tests/consistency/test_resumed_nodes.py), `test_keyed_append_follows_the_new_partitioner` | Appends need the map lease: a peer round every 225 ms |
 | `promotion_misses_purged_tombstone` | Fixed | [check-misses-hidden-records](promotion/check-misses-hidden-records.md) | `test_purged_tombstone_below_the_fork_point_refuses_the_promotion` | None |
 | `continuous_promotion_ignores_open_transaction` | Fixed | [check-misses-hidden-records](promotion/check-misses-hidden-records.md) | `test_continuous_fork_has_not_seen_records_behind_an_open_transaction` | More reads in the check |
 | `narrow_fork_promotes_over_open_transaction` | Fixed | [check-misses-hidden-records](promotion/check-misses-hidden-records.md) | `test_fork_without_the_records_of_an_open_transaction_conflicts_with_it` | More reads in the check |
@@ -719,8 +720,9 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
-| `linked_fork_splits_transaction` | Partly fixed: not through a cluster of release 0.4, or for records copied before protocol version 7. Prototypes of both fixes work | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions`, `test_records_that_release_0_4_has_copied_are_forked_only_with_whole_transactions` | A fork at the end is refused while transactions overlap for 5 s. Two ListOffsets and one entry in each shard, up to every 50 ms |
-| `link_misses_tombstone_after_config_change` | Partly fixed: not if a Kafka or 0.4 source lowers and raises `delete.retention.ms`, or changes its policy twice in release 0.4 or during a first copy. A prototype of the fix works | [missed-tombstones](links/missed-tombstones.md) | `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs`, `link_stops_at_a_hole_of_kafka_without_a_known_policy_unless_it_is_in_the_first_copy` | DescribeConfigs after a fetch with holes |
+| `linked_fork_lacks_keys` | Partly fixed: by reasoning, not through a cluster of release 0.4, or for holes copied before protocol version 7 | [linked-fork-lacks-keys](links/linked-fork-lacks-keys.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused` | Some exact fork points are refused |
+| `linked_fork_splits_transaction` | Partly fixed: not through a cluster of release 0.4 in which the link's user is no administrator | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions`, `test_records_that_release_0_4_has_copied_are_forked_only_with_whole_transactions`, `test_copy_that_release_0_4_hides_from_the_link_is_forked_only_with_whole_transactions` | A fork at the end is refused while transactions overlap for 5 s, behind a copy in release 0.4, and after an upgrade until `link run` has confirmed the copy. Two ListOffsets and one entry in each shard, up to every 50 ms |
+| `link_misses_tombstone_after_config_change` | Partly fixed: with a Kafka or 0.4 source, the partition stops only after it has copied later records, and values from before an accepted loss are not compared. No real Kafka broker was run | [missed-tombstones](links/missed-tombstones.md) | `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs`, `link_stops_at_a_hole_of_kafka_without_a_known_policy_unless_it_is_in_the_first_copy`, `test_partition_stops_if_a_source_that_reports_no_purge_has_restored_its_policy`, `test_fork_has_no_key_whose_tombstone_a_stopped_copy_has_missed` | DescribeConfigs after a fetch with holes. With such a source, one more read of both clusters after a first copy, and after a lag behind a pass |
 | `branch_cuts_output_below_copied_offset` | Fixed | [branch-cuts-output-below-copied-offset](branches/branch-cuts-output-below-copied-offset.md) | `test_branch_has_the_output_of_each_input_below_a_plain_commit` | None |
 | `rerun_skips_input_of_uncommitted_partition`, `rerun_skips_topic_without_offsets`, `rerun_skips_intermediate_partition` | Fixed | [branch-skips-input](branches/branch-skips-input.md) | `test_rerun_reads_each_partition_without_an_offset_from_its_start` | More refusals |
 | `branch_skips_compacted_input` | Fixed | [branch-skips-input](branches/branch-skips-input.md) | `test_branch_point_is_refused_once_its_input_is_compacted` | More refusals |
@@ -734,7 +736,6 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `fork_tears_transaction_in_split` | Fixed | [fork-tears-transaction-in-split](forks/fork-tears-transaction-in-split.md) | `test_fork_during_a_split_has_no_record_of_an_open_transaction` | None |
 | `consume_succeeds_without_records` | Fixed | [consume-succeeds-without-records](interfaces/consume-succeeds-without-records.md) | `test_until_end_continues_after_deleted_records_and_fails` | None |
 | `unread_link_is_not_a_problem` | Fixed | [hidden-lag](links/hidden-lag.md) | `unread_partition_counts_from_its_creation` | Not measured |
-| `linked_fork_lacks_keys` | Fixed | [linked-fork-lacks-keys](links/linked-fork-lacks-keys.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused` | Some exact fork points are refused |
 | `delayed_report_hides_missed_tombstone` | Fixed | [missed-tombstones](links/missed-tombstones.md) | `link_stops_at_a_hole_after_a_delayed_report_or_a_raised_tombstone_retention` | A read of the target every 2 s |
 | `resumed_node_uses_old_partitioner`, `resumed_node_ignores_record_rules`, `resumed_node_forks_with_old_configs` | Fixed | [resumed-node-uses-old-configs](producers/resumed-node-uses-old-configs.md) | [`test_resumed_nodes.py`](../../tests/consistency/test_resumed_nodes.py) | Appends need the map lease: a peer round every 225 ms |
 | `archived_retry_has_wrong_append_time` | Fixed | [timestamp-bounds-refuse-new-epoch](producers/timestamp-bounds-refuse-new-epoch.md) | [`timestamp_bounds.rs`](../../crates/simulator/tests/scenarios/timestamp_bounds.rs) | 8 bytes for each recent batch; an archived retry gets no append time |
@@ -773,7 +774,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `refused_leave_stops_static_member` | Fixed | [refused-leave-stops-static-member](groups/refused-leave-stops-static-member.md) | `static_consumer_departs_on_a_connection_from_before_the_term` | None |
 | `slow_network_stalls_link`, `slow_network_stalls_consume` | Fixed | [slow-network-stalls-client](interfaces/slow-network-stalls-client.md) | `response_that_keeps_arriving_outlasts_the_request_timeout` | A copier starts with fetches of 256 KiB |
 | `recreated_partition_has_no_end` | Fixed | [offsets-below-a-recreated-topic](links/offsets-below-a-recreated-topic.md) | `test_consumer_below_the_first_offset_reaches_the_end_of_an_empty_partition` | Not measured |
-| `fork_tails_prolong_split` | Fixed by a refusal | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `test_split_is_refused_above_the_default_tail_limit`, `shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped` | A shard with more than `max_split_tails` tails does not spread, and the status does not say so |
+| `fork_tails_prolong_split` | Fixed by a refusal | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `test_split_is_refused_above_the_default_tail_limit`, which [does not bound](membership/split-freeze-stops-production.md#verdict-on-the-replaced-script) an accepted split's pause, `shard_with_too_many_tails_is_split_only_after_their_forks_are_dropped` | A shard with more than `max_split_tails` tails does not spread, and the status does not say so |
 | `split_needs_controller` | Fixed | [split-freeze-stops-production](membership/split-freeze-stops-production.md) | `split_serves_partitions_and_groups_while_the_controller_commits_nothing` | The parent keeps its copies until the controller returns |
 | `slow_store_stalls_replay` | Fixed | [slow-store-stalls-replay](object-store/slow-store-stalls-replay.md) | `reads_adapt_to_a_slow_link_and_to_its_recovery` | Three reads at a time after an outage |
 | `log_append_time_blocks_producer`, `archived_producer_refused_forever` | Fixed | [timestamp-bounds-refuse-new-epoch](producers/timestamp-bounds-refuse-new-epoch.md) | [`timestamp_bounds.rs`](../../crates/simulator/tests/scenarios/timestamp_bounds.rs) | 8 bytes for each recent batch; an archived retry gets no append time |
@@ -808,7 +809,6 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `pins_block_production_beside_free_nodes` | Open: no fix was attempted | [pins-block-production](resources/pins-block-production.md) | `replicas_that_a_fork_fills_move_to_larger_nodes` |  |
 | `small_response_keeps_whole_requests` | Open: no fix was built | [unsent-batches-keep-entries](resources/unsent-batches-keep-entries.md) | [Expected failure](../../tests/known_bugs/small_response_keeps_whole_requests.py) |  |
 | `parent_epoch_lowers_fork_offset` | Open: a regression of the raised epochs of forks; no fix was attempted | [parent-epoch-lowers-fork-offset](restores/parent-epoch-lowers-fork-offset.md) | `test_commit_to_a_fork_with_the_epoch_of_its_restored_parent_is_kept` |  |
-| A commit that waits for a forced recovery succeeds without a lost record | Open: no fix was attempted | [pending-commit-succeeds-after-recovery](restores/pending-commit-succeeds-after-recovery.md) | `test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records` |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and a tester found that its proof covers only checks at the commit | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
@@ -817,7 +817,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork`, `test_later_trim_refuses_no_fork_of_a_fork_of_release_0_4` | 16 bytes for each descriptor |
 | A stalled listener refused a connection that followed a name's reuse | Partly fixed: not after a stall of 1 s | [stalled-listener-refuses-new-connection](late-requests/stalled-listener-refuses-new-connection.md) | `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause`, `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause_during_it` | One system call for each connection after a stall |
 | `chained_links_split_transaction` | Partly fixed: by reasoning, not after the middle cluster's cut-over, or for an original beside a copy that has returned | [chained-links-split-transaction](links/chained-links-split-transaction.md) | `test_branch_over_two_links_of_the_source_has_no_part_of_a_transaction`, `test_branch_over_two_sources_has_no_part_of_a_transaction` | Such a branch is refused, also if its origins are unrelated; one more entry in each shard every 2 s |
-| `cutover_hides_records_of_old_retention` | Partly fixed: the copy still deletes, and the cut-over misses that for old timestamps under a finite `retention.ms` | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention` | Such a cut-over needs `--accept-deleted-records` |
+| `cutover_hides_records_of_old_retention` | Partly fixed: the cut-over notices the deletion, but the copy still deletes, so a failover lacks those records. That remainder has no expected failure | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention`, `test_cutover_waits_until_a_forklog_source_has_deleted_what_its_copy_has` | Such a cut-over needs `--accept-deleted-records`. A healthy one can wait for the source's retention |
 | `link_needs_source_controller` | Partly fixed: a regression since 0.4; not for holes of compaction, or a 0.4 source | [link-needs-source-controller](links/link-needs-source-controller.md) | `test_aborted_transaction_is_copied_without_the_controller_of_the_source` | None |
 | `linked_continuous_fork_splits_transaction` | Partly fixed, by a refusal: by reasoning, not for other kinds of fork, a hidden parent, or a link that release 0.4 has created | [linked-continuous-fork-splits-transaction](links/linked-continuous-fork-splits-transaction.md) | `test_continuous_fork_of_a_following_copy_is_refused_as_a_source` | Such a link is refused even without transactions |
 | `linked_fork_lacks_keys_after_policy_change` | Partly fixed: not through a cluster of release 0.4, or for holes copied before protocol version 7 | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused`, `test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused` | A description of the topic for each fetch with holes |
@@ -827,7 +827,6 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `narrow_fork_refused_after_trim` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork`, `test_earlier_transaction_in_an_excluded_partition_refuses_no_promotion` | 32 bytes in a descriptor, and for each such transaction |
 | `pass_invents_conflict_with_history` | Partly fixed: it can still be refused in excluded partitions, forks of release 0.4, or a section that a pass has entered | [deleted-transaction-refuses-narrow-fork](promotion/deleted-transaction-refuses-narrow-fork.md) | `test_removal_of_finished_transactions_does_not_affect_a_narrow_fork` | 32 bytes in a descriptor, and for each such transaction |
 | `pass_invents_promotion_conflict` | Partly fixed: a regression since 0.4; no record is dropped, but the fork is refused | [pass-invents-conflict](promotion/pass-invents-conflict.md) | `test_pass_makes_no_certain_conflict_of_a_record_within_another_transaction`, `test_record_within_another_transaction_refuses_no_promotion_after_a_pass` | A real conflict with such a record cannot be skipped |
-| `repeated_promotion_leaves_split_transaction` | Partly fixed: a delayed request can finish a transaction of a later promotion whose hand-written limits add up to its count | [repeated-promotion-leaves-split-transaction](promotion/repeated-promotion-leaves-split-transaction.md) | `request_with_a_count_finishes_a_transaction_and_takes_no_later_record`, `delayed_request_with_a_count_finishes_no_transaction_of_a_later_one` | None |
 | Queries refused `AS MATERIALIZED`, and the name of a subquery's expression | Partly fixed: not for a name that the subquery also has in quotes | [query-refuses-valid-sqlite](reads/query-refuses-valid-sqlite.md) | [`queries.sql`](../../crates/query/tests/queries.sql), `subquery_can_use_the_name_of_its_own_unaliased_column` | A subquery's columns can be parsed twice |
 | A replay node reported erased cache entries as corrupt | Partly fixed: by reading, not after a crash inside an erasure, or for a read that overlaps one | [erased-entries-look-corrupt](replay-nodes/erased-entries-look-corrupt.md) | `erased_entries_are_not_recovered_after_a_restart` | One write of each affected table |
 | In a general overload, healthy nodes count as slow, and their leaders step down | Partly fixed: a healthy node still counted as slow in 1 of 3 runs, and a much slower node is not found. Neither has an expected failure | [overload-demotes-healthy-nodes](replication/overload-demotes-healthy-nodes.md) | `overload_makes_no_node_slow_whose_round_trips_are_like_those_of_other_saturated_links` | In an overload, a link must be slower than before to be found |
@@ -835,11 +834,13 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `aiokafka_assignment_never_commits_after_reset` | Partly fixed: a regression since 0.4; not in a group that may have had members, which is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_aiokafka_with_its_own_assignment_replaces_a_reset_on_a_new_connection`, `aiokafka_with_its_own_assignment_replaces_a_reset_after_the_members_have_exited` | 8 KiB in each shard |
 | `former_member_undoes_reset_after_restart` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | A confirmed read for such a commit, and 13 bytes for a mark |
 | After a restore, Java repeats records of a group that sarama has committed | Partly fixed: a regression since 0.4; not if sarama keeps its partitions across the restore. sarama itself was not run | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_new_position_with_the_epoch_of_a_restored_offset_repeats_no_record` | The remainder affects each client, not only Java |
-| `commit_relabels_truncated_offset` | Partly fixed: not for the offsets that a link or a branch copies, a topic that was recreated after the restore, or the lag | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing`, `test_group_advances_from_the_end_of_a_restore`, `test_branch_copies_the_lowered_offset_after_a_restore`, `test_group_offset_of_each_kind_of_fork_is_lowered_to_its_restored_end` | After a restore or a recovery, OffsetFetch reads each shard of a partition without a later commit |
+| `commit_relabels_truncated_offset` | Partly fixed: not for the offsets that a link or a branch with `--at` copies, a topic that was recreated after the restore, or the lag; no fix of those was attempted | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_commit_of_a_lost_record_makes_the_next_consumer_skip_nothing`, `test_group_advances_from_the_end_of_a_restore`, `test_branch_copies_the_lowered_offset_after_a_restore`, `test_group_offset_of_each_kind_of_fork_is_lowered_to_its_restored_end`, `test_branch_point_has_the_lowered_offset_after_a_restore`, `test_commit_of_a_lost_record_is_lowered_in_a_recreated_topic` | After a restore or a recovery, OffsetFetch reads each shard of a partition without a later commit |
 | `offset_fetch_needs_every_shard` | Partly fixed: a regression since 0.4; not if the offset must be lowered, or the shard has had no election since the event | [commit-relabels-truncated-offset](restores/commit-relabels-truncated-offset.md) | `test_restored_group_offset_is_returned_while_its_shard_has_no_leader` | A read of each replica |
 | A consumer with its own assignment skips records after a restore | Partly fixed: proven unfixable for clients without leader epochs; open for a fork that the backup lacks, a topic that was recreated since the backup, and a second restore of one backup, for which an attempt failed | [consumer-keeps-offset-across-restore](restores/consumer-keeps-offset-across-restore.md) | `test_assigned_consumer_skips_no_record_after_a_restore`, `test_assigned_consumer_skips_no_record_after_a_forced_recovery`, `test_assigned_consumer_skips_no_record_of_a_topic_that_the_backup_lacks` | After a restore or a recovery, one small entry for each election, and each affected fork's descriptor is written again |
+| The test of growth failed on a contended host | Partly fixed: not beside a busy disk | [growth-test-on-a-contended-host](testing/growth-test-on-a-contended-host.md) | `test_growing_restarting_and_shrinking_cause_no_client_error` | None |
 | `cluster init` timed out on slow disks | Partly fixed: only in the test harness; the command still ignores `--timeout` for its first connection | [init-precedes-nodes](testing/init-precedes-nodes.md) | None | One request to each node |
 | The tests of the links' fixes had not been seen to fail | Partly fixed: 38 of 62 cases fail at their bug on release 0.4; its entry has the others | [link-tests-on-release-0.4](testing/link-tests-on-release-0.4.md) | None | None |
+| `kafka_python_2_hangs_after_abort` | Partly fixed: a regression since 0.4; by reasoning, only with the default `client_id`, and not after a coordinator's move | [kafka-python-2-hangs-after-abort](transactions/kafka-python-2-hangs-after-abort.md) | `test_only_kafka_python_2_gets_no_refusal_of_its_offsets_after_an_abort` | None |
 | `kafka_python_2_taken_for_kafkajs` | Partly fixed: a regression since 0.4; only with the default `client_id` | [kafka-python-2-taken-for-kafkajs](transactions/kafka-python-2-taken-for-kafkajs.md) | `test_client_id_identifies_kafka_python_without_api_versions` | None |
 | A replay node's join fails kafkajs's commits on forks for 5 minutes | Partly fixed: not while another replay node does not serve, or for a join during the transaction, which have no test | [kafkajs-commit-refused-after-replay-join](transactions/kafkajs-commit-refused-after-replay-join.md) | `test_metadata_of_another_producer_fails_no_commit` | None |
 | `kafkajs_commits_without_moved_partition` | Partly fixed: not in some transactions with a second send | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md), [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit |
@@ -937,6 +938,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | A conflict went unreported after a promotion's coordinator died, or the parent gained partitions | Fixed | [killed-promotion-hides-conflict](promotion/killed-promotion-hides-conflict.md) | `overwrite_of_a_killed_coordinator_is_reported_although_the_fork_has_later_records`, `conflict_in_a_partition_that_is_added_during_a_split_is_reported` | One more catalog entry for such a promotion |
 | A dry run did not say that a request would finish a split transaction | Fixed | [killed-promotion-hides-conflict](promotion/killed-promotion-hides-conflict.md) | `dry_run_tells_that_a_request_finishes_a_split_transaction` | None |
 | `refused_promotion_stores_false_conflict` | Fixed | [refused-promotion-stores-false-conflict](promotion/refused-promotion-stores-false-conflict.md) | `refused_concurrent_request_is_no_conflict` | None |
+| `repeated_promotion_leaves_split_transaction` | Fixed | [repeated-promotion-leaves-split-transaction](promotion/repeated-promotion-leaves-split-transaction.md) | `request_with_a_count_finishes_a_transaction_and_takes_no_later_record`, `delayed_request_with_a_count_finishes_no_transaction_of_a_later_one` | After an interrupted promotion with limits and a later record, a request with a count is `incomplete` |
 | `resumed_promotion_counts_earlier_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `resumed_promotion_overwrites_nothing_for_the_transaction_of_an_earlier_one` | One more query of the catalog for each promotion |
 | `promotion_overwrites_without_split_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `resumed_promotion_overwrites_nothing_for_the_transaction_of_an_earlier_one` | One more query of the catalog for each promotion |
 | `retried_promotion_splits_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `concurrent_promotions_split_no_transaction` | One more query of the catalog for each promotion |
@@ -997,6 +999,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `cancelled_move_hides_successor` | Fixed | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `a_cancelled_move_does_not_hide_a_successor` | None |
 | `old_node_acknowledges_forwarded_append` | Fixed | [old-node-acknowledges-forwarded-append](restores/old-node-acknowledges-forwarded-append.md) | `resumed_leader_acknowledges_no_write_before_it_has_tried_to_read_the_owner` | While the store hangs, more writes wait 2 s after a start or a pause |
 | `open_transaction_commits_after_recovery` | Fixed | [open-transaction-commits-after-recovery](restores/open-transaction-commits-after-recovery.md) | `test_transaction_with_a_recovered_participant_can_only_be_aborted`, `open_transaction_that_a_split_has_moved_cannot_commit_after_a_forced_recovery`, `open_transaction_of_a_forced_recovery_cannot_commit_after_a_split` | A recovery needs a leader in each intact shard |
+| A commit that waits for a forced recovery succeeds without a lost record | Fixed: it is fenced, with an unknown outcome. The [audit's row](#audit-wrong-answers) has the part that stays committed | [pending-commit-succeeds-after-recovery](restores/pending-commit-succeeds-after-recovery.md) | `test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records`, `repeated_commit_is_fenced_after_a_forced_recovery`, which did not run without the fix | It is fenced also if nothing was lost; one leased read for each commit |
 | `recovery_freezes_split_parent` | Fixed | [recovery-freezes-split-parent](restores/recovery-freezes-split-parent.md) | `one_recovery_finishes_a_split_whose_child_has_no_surviving_replica_yet` | Not measured |
 | `restore_counts_recovering_node` | Fixed | [restore-counts-recovering-node](restores/restore-counts-recovering-node.md) | `replica_that_is_catching_up_does_not_count_towards_a_majority`, `test_plan_without_a_node_reads_the_archives_of_release_0_4` | Such a backup needs `--accept-data-loss`, and release 0.4 cannot read its manifest. `--without-nodes` reads the archives of release 0.4 |
 | `anonymous_fork_ignores_owner_grant` | Fixed | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | A reader without the grant scans the fork's prefix table |
@@ -1007,6 +1010,9 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `security_files_lost_after_power_loss` | Fixed | [security-init-syncs-no-directory](security/security-init-syncs-no-directory.md) | [`test_durable_files.py`](../../tests/security/test_durable_files.py) | A few syncs |
 | The derived checker reported two effects of a compaction pass as violations | Fixed | [checker-ignores-compaction-passes](testing/checker-ignores-compaction-passes.md) | `test_conflict_is_optional_once_the_own_promotion_has_overwritten_it` | None |
 | The simulator's check of leases ignored the bound on a silent node | Fixed | [checker-ignores-silence-bound](testing/checker-ignores-silence-bound.md) | None: seeds 1300665 and 1300756 | None |
+| A new cluster's first leader handed over during a test | Fixed | [first-leader-hands-over](testing/first-leader-hands-over.md) | None | One `cluster status` for each new cluster |
+| A test waited for a compaction pass that was not due | Fixed | [forks-hold-four-bases](testing/forks-hold-four-bases.md) | `test_store_and_replay_node_serve_each_base` | None |
+| A client of an earlier test reached a later cluster | Fixed | [leaked-client-reaches-later-cluster](testing/leaked-client-reaches-later-cluster.md) | None: `test_committed_reads.py` on one block of ports | A garbage collection before each test |
 | The simulator's workload left a topic behind | Fixed | [workload-leaves-a-topic](testing/workload-leaves-a-topic.md) | None: seed 714192 | None |
 | A service's transaction listings exceeded the memory limit | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `test_concurrent_listings_stay_within_the_memory_limit` | They run one at a time |
 | `aiokafka_refused_after_idle_abort` | Fixed | [aiokafka-commits-without-batch-of-cut-off-leader](transactions/aiokafka-commits-without-batch-of-cut-off-leader.md) | `test_aiokafka_commits_long_after_an_abort_with_a_gap` | One call to each node for such a commit |
@@ -1049,7 +1055,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | --- | --- | --- | --- | --- |
 | kafkajs stores a retry twice if sends overlap or span partitions | Proven unfixable | [kafkajs-resequenced-retry](producers/kafkajs-resequenced-retry.md) | [`kafkajs_stores_retry_twice`](../../tests/known_bugs/kafkajs_stores_retry_twice.py) |  |
 | So does one awaited record without a key or partition | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [`kafkajs_unkeyed_retry_stored_twice`](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
-| A delayed deletion of a group erases a later commit | Partly fixed: for Java, and franz-go from 1.22.5; proven unfixable for librdkafka, kafka-python and kafkajs; open for sarama and earlier franz-go | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_deletion_by_java_is_refused_once_after_a_later_commit`, [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py), `test_deletion_by_franz_go_is_refused_once_after_a_later_commit` | One more attempt of such a deletion |
+| A delayed deletion of a group erases a later commit | Partly fixed: for Java, franz-go, and the deletions of sarama from 1.47; proven unfixable for librdkafka, kafka-python and kafkajs; open for earlier sarama, and for its resets, where an attempt failed | [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_deletion_by_java_is_refused_once_after_a_later_commit`, [`late_deletion_erases_commit`](../../tests/known_bugs/late_deletion_erases_commit.py), `test_deletion_by_franz_go_is_refused_once_after_a_later_commit`, `test_go_client_gets_only_the_refusals_that_it_retries`, `test_reset_by_a_go_client_is_refused_after_a_later_commit_of_a_member` | One more attempt of such a deletion. An OffsetDelete of franz-go before 1.22.5 loses its connection |
 | A delayed pipelined request counts as recent | Partly fixed: for the appends of aiokafka, and of idempotent producers other than kafkajs and sarama 1.22; proven unfixable with `acks=0` | [pipelined-append-reaches-newer-log](late-requests/pipelined-append-reaches-newer-log.md), [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | `test_only_the_retry_of_a_refused_batch_reaches_the_newer_log`, [`test_pipelined_appends.py`](../../tests/consistency/test_pipelined_appends.py) | One retriable error on each older connection after a reuse; without idempotence, aiokafka's connection ends |
 | A node votes on a rolled-back block snapshot | Proven unfixable | [disk-rollback](restores/disk-rollback.md) | [`disk_rollback_loses_records`](../../tests/known_bugs/disk_rollback_loses_records.py) |  |
 | A snapshot from before the cluster grew leads alone | Proven unfixable | [restored-first-node-leads-alone](restores/restored-first-node-leads-alone.md) | [`restored_first_node_leads_alone`](../../tests/known_bugs/restored_first_node_leads_alone.py) |  |
@@ -1067,7 +1073,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
 | A delayed batch commits after its abort is forgotten | Fixed | [forgotten-state-counts-as-absent](transactions/forgotten-state-counts-as-absent.md) | `delayed_batch_does_not_commit_after_the_eviction_of_its_abort` | A retriable error after an eviction |
-| A fork of a linked compacted topic lacks keys | Fixed | [linked-fork-lacks-keys](links/linked-fork-lacks-keys.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused` | Some exact fork points are refused |
+| A fork of a linked compacted topic lacks keys | Partly fixed: by reasoning, not through a cluster of release 0.4, or for holes copied before protocol version 7 | [linked-fork-lacks-keys](links/linked-fork-lacks-keys.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused` | Some exact fork points are refused |
 | A bounded read misses a key that a pass has replaced | Fixed | [bounded-reads-look-complete](reads/bounded-reads-look-complete.md) | `test_readers_fail_after_compaction_has_passed_their_end` | The read fails if a pass goes beyond its end |
 | A delayed batch is stored after its successor | Fixed | [delayed-batch-follows-successor](producers/delayed-batch-follows-successor.md) | `skipped_sequence_is_accepted_only_in_the_session_that_skipped_it` | 4 bytes for each batch; the delayed batch is refused |
 | A delayed promotion takes later records | Fixed | [delayed-promotion-takes-later-records](promotion/delayed-promotion-takes-later-records.md) | `test_delayed_promotion_takes_no_later_record` | An idle connection can need a second request |
@@ -1077,9 +1083,9 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | With two live nodes, a drifting clock shifts relative times | Fixed | [two-clocks-shift-relative-times](reads/two-clocks-shift-relative-times.md) | `two_clocks_that_drift_apart_give_no_time_until_they_agree` | Beyond 2 s of drift, HTTP appends without timestamps fail |
 | librdkafka's new records fail beside a resent one | Proven unfixable | [new-records-fail-with-resent-one](producers/new-records-fail-with-resent-one.md) | `test_new_records_do_not_fail_with_a_resent_one` |  |
 | Under a reused name, another log's position is refused | Proven unfixable | [new-name-counts-as-reused](reused-names/new-name-counts-as-reused.md) | `test_position_with_an_earlier_epoch_is_refused_only_under_a_reused_name` |  |
-| A fork of a linked topic has a part of a transaction | Partly fixed: not through a cluster of release 0.4, or for records copied before protocol version 7. Prototypes of both fixes work | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions`, `test_records_that_release_0_4_has_copied_are_forked_only_with_whole_transactions` | A fork at the end is refused while transactions overlap for 5 s. Two ListOffsets and one entry in each shard, up to every 50 ms |
+| A fork of a linked topic has a part of a transaction | Partly fixed: not through a cluster of release 0.4 in which the link's user is no administrator | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions`, `test_records_that_release_0_4_has_copied_are_forked_only_with_whole_transactions`, `test_copy_that_release_0_4_hides_from_the_link_is_forked_only_with_whole_transactions` | A fork at the end is refused while transactions overlap for 5 s, behind a copy in release 0.4, and after an upgrade until `link run` has confirmed the copy. Two ListOffsets and one entry in each shard, up to every 50 ms |
 | A link from Kafka before 3.1 appends the records of a recreated topic | Fixed | [source-without-topic-ids](links/source-without-topic-ids.md) | `test_source_that_cannot_fetch_by_topic_id_is_refused` | Such a source is refused |
-| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: proven unfixable for a complete transaction; the proof for pending markers holds for the records, but not for the commit's response; a repeated split can stall | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`, `forced_recovery_keeps_all_or_none_of_a_decided_transaction` | A second copy; open transactions must abort |
+| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: proven unfixable for a commit that was decided before the loss; open, without an attempt, for one that is decided during the outage; a repeated split can stall | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`, `forced_recovery_keeps_all_or_none_of_a_decided_transaction` | A second copy; open transactions must abort |
 | kafka-python reports a stopped fork early | Proven unfixable | [stopped-fork-ends](forks/stopped-fork-ends.md) | [`stopped_fork_interrupts_kafka_python`](../../tests/known_bugs/stopped_fork_interrupts_kafka_python.py) |  |
 | An erased node that restarts again confirms an old map | Fixed | [restarted-empty-node-confirms-old-map](reads/restarted-empty-node-confirms-old-map.md) | `test_restart_does_not_confirm_an_old_map` | None |
 
