@@ -38,8 +38,8 @@ pub struct Topic {
     /// The restores and forced recoveries that can have truncated one of its partitions.
     #[tag(70)]
     pub truncation_count: u32,
-    /// The last log ID that a restore had skipped at the topic's creation, or 0. A linked topic has 0,
-    /// since its offsets are those of its source.
+    /// The last log ID that a restore or a forced recovery had skipped at the topic's creation, or 0.
+    /// A linked topic has 0, since its offsets are those of its source.
     #[tag(71)]
     pub last_skipped_id: TopicId,
 }
@@ -75,7 +75,7 @@ pub struct ClusterMap {
     /// The UID before each restore, oldest first.
     #[tag(70)]
     pub predecessor_uids: Vec<u64>,
-    /// The last log ID that the latest restore has skipped.
+    /// The last log ID that the latest restore or forced recovery has skipped.
     #[tag(71)]
     pub(super) last_skipped_id: TopicId,
     /// Whether the latest restore has revoked the backup's credentials.

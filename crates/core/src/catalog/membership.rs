@@ -67,6 +67,7 @@ impl Catalog {
             // The margin covers the lost forks of which no shard has a log.
             TopologyCommand::SkipUsedIds { last_id } if last_id > self.counters.last_id => {
                 self.counters.last_id = last_id + ABANDONED_ID_COUNT;
+                self.record_skipped_ids();
             }
             _ => {}
         }
@@ -112,9 +113,17 @@ impl Catalog {
         time_ms: i64,
     ) {
         self.skip_lost_entries(seen_index, map);
+        self.record_skipped_ids();
         // A reader of the audit log can be past the survivor's last event.
         self.counters.audit_sequence += SKIPPED_ENTRY_COUNT;
         self.revoke_shares_and_branches("the controller's recovery", time_ms);
+    }
+
+    /// A consumer can have a position in a lost topic whose name a new one takes.
+    fn record_skipped_ids(&mut self) {
+        if self.map.supports(Feature::TruncationEpochs) {
+            self.get_map_mut().last_skipped_id = self.counters.last_id;
+        }
     }
 
     /// `cause` is the subject of the audit events' details.

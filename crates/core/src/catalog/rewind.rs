@@ -146,10 +146,12 @@ impl Catalog {
         Ok(sequence)
     }
 
-    /// Raises the epochs of the selected forks, after the map has counted the truncation.
+    /// Raises the epochs of the selected forks, after the map has counted the truncation. From its first
+    /// truncation on, a fork counts each one, since its epoch must denote the cluster's current count.
     pub(super) fn record_fork_truncation(&mut self, is_selected: impl Fn(&Placement) -> bool) {
         let forks = self.forks.values().map(|entry| &entry.descriptor);
-        for fork in Vec::from_iter(forks.filter(|fork| is_selected(&fork.placement)).cloned()) {
+        let forks = forks.filter(|fork| fork.truncation_count > 0 || is_selected(&fork.placement));
+        for fork in Vec::from_iter(forks.cloned()) {
             let mut fork = Arc::unwrap_or_clone(fork);
             if fork.truncation_count == 0 {
                 fork.preceding_truncation_count = self.map.truncation_count - 1;
