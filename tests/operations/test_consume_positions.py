@@ -5,7 +5,7 @@ import signal
 import subprocess
 import threading
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
@@ -103,6 +103,49 @@ def test_partition_that_is_added_during_the_start_is_read(
 
     proxy.hooks[LIST_OFFSETS_API_KEY] = add_partition
     assert finish_consume(start_consume(proxy, topic, "--count=1")) == ["added"]
+
+
+@pytest.mark.parametrize("partition_count", [6, 2], ids=["added", "recreated"])
+def test_members_continue_after_a_change_of_the_partition_count(
+    cluster: Cluster, api: HttpClient, name: str, tmp_path: Path, partition_count: int
+) -> None:
+    """With added partitions, each member gets one, and only the leader has refreshed its metadata."""
+    initial_count = 2 if partition_count == 6 else 3
+    cluster.create_topic(name, initial_count)
+    command = [get_binary(), "consume", name, f"--group={name}"]
+    command += [f"--bootstrap-server={cluster.bootstrap_servers}"]
+    paths = [tmp_path / f"member-{index}" for index in range(2)]
+    members = []
+
+    def list_printed_values() -> list[set[str]]:
+        assert [member.poll() for member in members] == [None] * len(paths), "a member has exited"
+        return [set(path.read_text().split()) for path in paths]
+
+    def has_each_member_printed() -> bool:
+        for partition in range(initial_count):
+            api.append_values(name, ["first"], partition=partition)
+        return all(list_printed_values())
+
+    with ExitStack() as stack:
+        for path in paths:
+            output = stack.enter_context(path.open("w"))
+            members.append(stack.enter_context(subprocess.Popen(command, stdout=output)))
+            stack.callback(members[-1].kill)
+        wait_until(has_each_member_printed, "a record from each member", interval_s=0.5)
+        if partition_count > initial_count:
+            cluster.run_command("topic", "add-partitions", name, f"--total={partition_count}")
+        else:
+            cluster.run_command("topic", "drop", name)
+            cluster.create_topic(name, partition_count)
+        values = [f"later-{partition}" for partition in range(partition_count)]
+
+        def has_each_member_continued() -> bool:
+            for partition, value in enumerate(values):
+                api.append_values(name, [value], partition=partition)
+            printed = [member_values & set(values) for member_values in list_printed_values()]
+            return all(printed) and set.union(*printed) == set(values)
+
+        wait_until(has_each_member_continued, "the later records", interval_s=0.5)
 
 
 def test_relative_times_follow_the_clock_of_the_cluster(

@@ -24,9 +24,11 @@ pub(super) async fn dispatch_cursors(client: Client, config: ConsumerConfig, cur
             _ = failures.recv_many(&mut failed_cursors, usize::MAX) => {}
             (cursors, metadata) = router.wait_for_lookup() => for cursor in cursors {
                 let partition = cursor.partition.partition;
+                let is_awaited = config.waits_for_partitions
+                    && metadata.as_ref().is_ok_and(|topic| topic.get_partition(partition).is_err());
                 match metadata.clone().and_then(|topic| topic.get_leader(partition)) {
                     Ok(leader) => cursors_by_leader.entry(leader).or_default().push(cursor),
-                    Err(error) if error.is_retriable() && !error.is_unknown_topic() => {
+                    Err(error) if is_awaited || error.is_retriable() && !error.is_unknown_topic() => {
                         failed_cursors.push(cursor);
                     }
                     Err(error) => cursor.report_error(error),

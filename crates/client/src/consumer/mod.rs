@@ -31,6 +31,9 @@ pub struct ConsumerConfig {
     /// Where a partition continues after `OffsetOutOfRange` has been reported. With `None`, the
     /// default, it stops.
     pub out_of_range_reset: Option<StartOffset>,
+    /// Whether a partition that its topic's metadata lacks is looked up again instead of failing.
+    /// Default: false.
+    pub waits_for_partitions: bool,
 }
 
 impl Default for ConsumerConfig {
@@ -39,6 +42,7 @@ impl Default for ConsumerConfig {
             fetch: FetchOptions::default(),
             max_buffered_bytes: 16 << 20,
             out_of_range_reset: None,
+            waits_for_partitions: false,
         }
     }
 }

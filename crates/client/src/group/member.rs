@@ -20,8 +20,8 @@ use crate::client::{Membership, Retry, commit_offsets, fetch_snapshot};
 use crate::consumer::{Progress, start_fetching};
 use crate::topic_partition::convert_to_ms;
 use crate::{
-    Assignment, Client, ClientError, Connection, Result, StartOffset, TopicPartition,
-    check_error_code,
+    Assignment, Client, ClientError, Connection, ConsumerConfig, Result, StartOffset,
+    TopicPartition, check_error_code,
 };
 
 pub(super) struct Member {
@@ -214,8 +214,9 @@ impl Member {
             let start = start.unwrap_or(self.config.select_initial_offset(&partition));
             Assignment::new(partition, start)
         });
-        let (receiver, fetch_task) =
-            start_fetching(&self.client, self.config.consumer.clone(), assignments.collect());
+        // The group leader can have newer metadata, and it rebalances if a partition no longer exists.
+        let config = ConsumerConfig { waits_for_partitions: true, ..self.config.consumer.clone() };
+        let (receiver, fetch_task) = start_fetching(&self.client, config, assignments.collect());
         let now = Instant::now();
         self.generation = Some(Generation {
             progress: receiver.progress.clone(),
@@ -333,7 +334,7 @@ impl Member {
         self.check_partition_counts().await
     }
 
-    /// Starts a rebalance if a topic has more partitions than this member assigned.
+    /// Starts a rebalance if a topic has another partition count than this member assigned.
     async fn check_partition_counts(&mut self) -> Result<()> {
         if Instant::now() < self.metadata_time {
             return Ok(());
@@ -342,9 +343,9 @@ impl Member {
         for (topic, &partition_count) in &self.partition_counts {
             let refresh = self.client.refresh_topic_metadata(topic);
             if let Ok(Ok(metadata)) = timeout(self.config.heartbeat_interval, refresh).await
-                && metadata.partitions.len() > partition_count
+                && metadata.partitions.len() != partition_count
             {
-                let message = format!("partitions were added to {topic}");
+                let message = format!("the partition count of {topic} has changed");
                 return Err(ClientError::from_code(ResponseError::RebalanceInProgress, message));
             }
         }

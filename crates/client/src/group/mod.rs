@@ -38,7 +38,7 @@ pub struct GroupConfig {
     /// Positions are also committed before a rebalance and on close. With `None`, only
     /// [`GroupConsumer::commit`] commits. Default: 5 s.
     pub commit_interval: Option<Duration>,
-    /// How often the group's leader looks for added partitions. Default: 5 minutes.
+    /// How often the group's leader checks the partition counts. Default: 5 minutes.
     pub metadata_interval: Duration,
     /// How long a join waits for open transactions that have offsets of its partitions. The member
     /// then leaves, and fails with `UnstableOffsetCommit`. Default: `None`, no limit.
