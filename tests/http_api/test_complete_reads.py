@@ -76,6 +76,13 @@ def test_negative_offset_counts_records(cluster: Cluster, api: HttpClient, topic
     assert list_values(api.fetch_json("GET", path, offset=-2, end_offset=8)) == values[2:4]
 
 
+def test_distant_negative_offset_counts_from_end_offset(api: HttpClient, topic: str) -> None:
+    for _ in range(3):
+        api.append_values(topic, ["value"] * 10_000)
+    page = api.fetch_json("GET", get_records_path(topic), offset=-10_001, end_offset=15_000)
+    assert [record["offset"] for record in page["records"][:1]] == [4_999]
+
+
 def test_readers_fail_after_compaction_has_passed_their_end(
     cluster: Cluster, api: HttpClient, name: str
 ) -> None:

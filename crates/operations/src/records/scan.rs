@@ -73,9 +73,10 @@ impl PageBuilder<'_> {
     ) -> Result<Self> {
         let Range { start: start_offset, end: end_offset } = readable.range;
         let stable_end = readable.get_end_offset(Isolation::ReadCommitted);
+        let scan_end = scan.end_offset.unwrap_or(i64::MAX).min(stable_end);
         let offset = match scan.offset {
             None => start_offset,
-            Some(distance @ ..0) => stable_end.saturating_add(distance).max(start_offset),
+            Some(distance @ ..0) => scan_end.saturating_add(distance).max(start_offset),
             Some(offset) => offset,
         };
         if !(start_offset..=end_offset).contains(&offset) {
@@ -86,7 +87,7 @@ impl PageBuilder<'_> {
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, message));
         }
         // A page that starts above the last stable offset is empty.
-        let offsets = offset..scan.end_offset.unwrap_or(i64::MAX).min(stable_end).max(offset);
+        let offsets = offset..scan_end.max(offset);
         let page = RecordPage { start_offset, end_offset: stable_end, ..RecordPage::default() };
         Ok(Self {
             sink: None,
