@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A backup precedes the day on which authentication was turned on. Its restore revokes nothing, so a
+"""A backup is from before authentication was turned on. Its restore revokes nothing, so a
 user that was dropped since then logs in to the restored cluster, which requires authentication.
 
 --control: the backup is made after authentication was turned on.

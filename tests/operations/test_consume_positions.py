@@ -109,7 +109,7 @@ def test_partition_that_is_added_during_the_start_is_read(
 def test_members_continue_after_a_change_of_the_partition_count(
     cluster: Cluster, api: HttpClient, name: str, tmp_path: Path, partition_count: int
 ) -> None:
-    """With added partitions, each member gets one, and only the leader has refreshed its metadata."""
+    """Each member gets an added partition, and only the leader has refreshed its metadata."""
     initial_count = 2 if partition_count == 6 else 3
     cluster.create_topic(name, initial_count)
     command = [get_binary(), "consume", name, f"--group={name}"]
