@@ -91,6 +91,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A monitor made a group skip the records of a recreated topic](groups/monitor-ends-first-offset.md)
 - [A sole member's delayed commit undid its later one](groups/sole-member-undoes-later-commit.md)
 - [A commit that was sent after an election was refused as late](groups/commit-refused-after-election.md)
+- [`forklog consume --group` exited after a change of the partition count](groups/member-exits-after-added-partitions.md)
 
 ## Interfaces
 
@@ -399,6 +400,8 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [The diff by content ignored a transaction that the fork point had cut](reads/content-diff-ignores-cut-transaction.md)
 - [Queries refused two forms of valid SQLite](reads/query-refuses-valid-sqlite.md)
 - [A Java consumer stalled after its fetch session switched from topic names to IDs](reads/fetch-session-mixes-names-and-ids.md)
+- [A read with `offset` below -10,000 ignored `end_offset`](reads/distant-offset-ignores-end.md)
+- [A continuous fork's highest timestamp is never found on a connection with production's requests](reads/max-timestamp-lookup-never-ends.md)
 
 ## Replay nodes
 
@@ -535,6 +538,9 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A resumed old node acknowledged forwarded appends, promotions and commits after a claim](restores/old-node-acknowledges-forwarded-append.md)
 - [A commit that waited for a forced recovery succeeded without a lost record](restores/pending-commit-succeeds-after-recovery.md)
 - [After a restore, a fork's offset with its parent's epoch is lowered (open)](restores/parent-epoch-lowers-fork-offset.md)
+- [The restore of a backup from before authentication revives a dropped user](restores/open-backup-revives-user.md)
+- [A restore lowered a fork's group offset to its end after an earlier recovery](restores/recovery-leaves-fork-epoch-behind.md)
+- [A consumer skipped records of a topic that a forced recovery had lost](restores/recovery-loses-topic-unnoticed.md)
 
 ## Reused names
 
@@ -650,7 +656,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 44 | 3 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 230 | 174 | 42 | 11 | 3 |
+| [Later finds](#later-finds) | 236 | 178 | 42 | 13 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 18 | 18 | 32 | 13 |
 
@@ -806,8 +812,10 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | A request for a producer ID beyond the limit waits for a later second | Open | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `burst_of_producers_waits_for_no_later_second` |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
+| `max_timestamp_of_fork_never_answered` | Open: no fix was built | [max-timestamp-lookup-never-ends](reads/max-timestamp-lookup-never-ends.md) | [Expected failure](../../tests/known_bugs/max_timestamp_of_fork_never_answered.py) |  |
 | `pins_block_production_beside_free_nodes` | Open: no fix was attempted | [pins-block-production](resources/pins-block-production.md) | `replicas_that_a_fork_fills_move_to_larger_nodes` |  |
 | `small_response_keeps_whole_requests` | Open: no fix was built | [unsent-batches-keep-entries](resources/unsent-batches-keep-entries.md) | [Expected failure](../../tests/known_bugs/small_response_keeps_whole_requests.py) |  |
+| `restore_of_open_backup_revives_user` | Open: no fix was built | [open-backup-revives-user](restores/open-backup-revives-user.md) | [Expected failure](../../tests/known_bugs/restore_of_open_backup_revives_user.py) |  |
 | `parent_epoch_lowers_fork_offset` | Open: a regression of the raised epochs of forks; no fix was attempted | [parent-epoch-lowers-fork-offset](restores/parent-epoch-lowers-fork-offset.md) | `test_commit_to_a_fork_with_the_epoch_of_its_restored_parent_is_kept` |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and a tester found that its proof covers only checks at the commit | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
@@ -874,6 +882,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | kafkajs read a partition of a recreated topic twice | Fixed | [kafkajs-rereads-after-its-own-rejoin](groups/kafkajs-rereads-after-its-own-rejoin.md) | `sole_member_commits_with_the_generation_before_its_rejoins`, `test_first_commit_of_a_member_is_refused_only_if_the_new_log_repeats_offsets` | The coordinator accepts some commits that Kafka refuses |
 | `member_removal_ends_recreated_start` | Fixed | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_outlives_a_leave_and_a_removal_by_instance_id` | A group that never commits reads the topic again |
 | `uncommitted_group_skips_recreated_topic` | Fixed | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_outlives_a_join_and_the_end_of_a_session` | A group that never commits reads the topic again |
+| `group_member_exits_after_added_partitions` | Fixed | [member-exits-after-added-partitions](groups/member-exits-after-added-partitions.md) | `test_members_continue_after_a_change_of_the_partition_count` | None |
 | `offset_monitor_ends_recreated_start` | Fixed | [monitor-ends-first-offset](groups/monitor-ends-first-offset.md) | `offset_fetch_of_a_monitor_does_not_end_the_first_offset` | None |
 | `replaced_member_fences_successor` | Fixed | [replaced-member-fences-successor](groups/replaced-member-fences-successor.md) | `replaced_static_member_is_fenced_after_a_failover` | A static member's ID is 41 bytes longer |
 | A sole member's delayed commit undid its later one | Fixed: no release has it | [sole-member-undoes-later-commit](groups/sole-member-undoes-later-commit.md) | `test_delayed_commit_of_a_sole_member_does_not_undo_its_later_one` | 16 bytes for each member |
@@ -963,6 +972,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `stream_below_horizon_loses_key` | Fixed | [bounded-stream-misses-compacted-key](reads/bounded-stream-misses-compacted-key.md) | `test_stream_fails_if_compaction_passes_its_requested_end` | Such a stream fails at each pass during it |
 | `content_diff_ignores_cut_transaction` | Fixed | [content-diff-ignores-cut-transaction](reads/content-diff-ignores-cut-transaction.md) | `test_compares_a_transaction_that_the_fork_point_cuts`, `test_compares_the_records_of_a_cut_transaction_below_a_history_limit` | The diff reads the transaction's offsets. It is refused if they are deleted, and for some forks of release 0.4 |
 | `diff_after_promotion_invents_records` | Fixed | [diff-after-promotion-invents-records](reads/diff-after-promotion-invents-records.md) | `test_continuous_fork_equals_its_busy_parent_after_a_promotion` | 8 bytes in each prefix |
+| `distant_negative_offset_ignores_end` | Fixed | [distant-offset-ignores-end](reads/distant-offset-ignores-end.md) | `test_distant_negative_offset_counts_from_end_offset` | None |
 | A Java consumer stalled after its fetch session switched from names to IDs | Fixed | [fetch-session-mixes-names-and-ids](reads/fetch-session-mixes-names-and-ids.md) | `test_switch_between_topic_names_and_ids_requires_a_full_fetch` | One full fetch and one metadata request for each switch |
 | `query_join_of_subqueries_times_out` | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `joins_on_moved_expressions_have_an_index` | A join can copy its rows |
 | Subqueries with `NATURAL` or `json_type` exceeded the memory limit | Fixed | [join-of-subqueries-lacks-index](reads/join-of-subqueries-lacks-index.md) | `natural_join_of_named_aggregates_is_split`, `subquery_with_json_type_keeps_no_valid_document` | None |
@@ -1001,6 +1011,8 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `open_transaction_commits_after_recovery` | Fixed | [open-transaction-commits-after-recovery](restores/open-transaction-commits-after-recovery.md) | `test_transaction_with_a_recovered_participant_can_only_be_aborted`, `open_transaction_that_a_split_has_moved_cannot_commit_after_a_forced_recovery`, `open_transaction_of_a_forced_recovery_cannot_commit_after_a_split` | A recovery needs a leader in each intact shard |
 | A commit that waits for a forced recovery succeeds without a lost record | Fixed: it is fenced, with an unknown outcome. The [audit's row](#audit-wrong-answers) has the part that stays committed | [pending-commit-succeeds-after-recovery](restores/pending-commit-succeeds-after-recovery.md) | `test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records`, `repeated_commit_is_fenced_after_a_forced_recovery`, which did not run without the fix | It is fenced also if nothing was lost; one leased read for each commit |
 | `recovery_freezes_split_parent` | Fixed | [recovery-freezes-split-parent](restores/recovery-freezes-split-parent.md) | `one_recovery_finishes_a_split_whose_child_has_no_surviving_replica_yet` | Not measured |
+| `second_event_rewinds_fork_group` | Fixed: no release has it | [recovery-leaves-fork-epoch-behind](restores/recovery-leaves-fork-epoch-behind.md) | `test_restore_keeps_a_fork_offset_from_after_a_recovery` | A recovery also rewrites the descriptors of forks with an earlier truncation |
+| `recovery_skips_records_of_lost_topic` | Fixed | [recovery-loses-topic-unnoticed](restores/recovery-loses-topic-unnoticed.md) | `test_consumer_skips_no_record_of_a_topic_that_the_survivor_lacks` | None |
 | `restore_counts_recovering_node` | Fixed | [restore-counts-recovering-node](restores/restore-counts-recovering-node.md) | `replica_that_is_catching_up_does_not_count_towards_a_majority`, `test_plan_without_a_node_reads_the_archives_of_release_0_4` | Such a backup needs `--accept-data-loss`, and release 0.4 cannot read its manifest. `--without-nodes` reads the archives of release 0.4 |
 | `anonymous_fork_ignores_owner_grant` | Fixed | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | A reader without the grant scans the fork's prefix table |
 | `anonymous_branch_follows_secured_topic` | Fixed | [anonymous-forks-outlive-open-access](security/anonymous-forks-outlive-open-access.md) | [`test_anonymous_forks.py`](../../tests/security/test_anonymous_forks.py) | Such a branch needs a new credential |
