@@ -73,6 +73,53 @@ def test_running_group_of_a_branch_starts_at_the_first_record_of_a_recreated_top
         assert other.committed([partition], TIMEOUT_S)[0].offset == confluent_kafka.OFFSET_INVALID
 
 
+@pytest.mark.parametrize(
+    "source",
+    [
+        "production",
+        "lag",
+        pytest.param(
+            "branch",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="docs/known-issues.md"
+            ),
+        ),
+    ],
+)
+def test_branch_and_lag_have_the_first_offset_of_a_recreated_topic(
+    cluster: Cluster, confluent: ConfluentClient, name: str, source: str
+) -> None:
+    def open_consumer(config: dict[str, str]) -> contextlib.closing[confluent_kafka.Consumer]:
+        return contextlib.closing(confluent_kafka.Consumer(config | {"group.id": name}))
+
+    confluent.create_topic(name, 2)
+    confluent.produce_values(name, {0: [b"old"] * 3})
+    config, options = {"bootstrap.servers": cluster.bootstrap_servers}, [f"--topics={name}"]
+    if source == "branch":
+        config = cluster.run_command("branch", "create", name, *options)["kafka_config"]
+        options.append(f"--parent={name}")
+    admin = AdminClient(config)
+    with open_consumer(config) as member:
+        member.subscribe([name])
+        wait_until(lambda: member.poll(0.1) is None and member.assignment(), "the assignment")
+        admin.delete_topics([name])[name].result(TIMEOUT_S)
+    admin.create_topics([NewTopic(name, 2)])[name].result(TIMEOUT_S)
+    producer = confluent_kafka.Producer(config | {"enable.idempotence": True})
+    for partition in [0, 0, 1, 1]:
+        producer.produce(name, b"new", partition=partition)
+    assert producer.flush(TIMEOUT_S) == 0
+    with open_consumer(config) as consumer:
+        consumer.commit(offsets=[confluent_kafka.TopicPartition(name, 0, 4)], asynchronous=False)
+    if source == "lag":
+        lags = cluster.run_command("group", "describe", name)["offsets"]
+        assert [(entry["committed_offset"], entry["lag"]) for entry in lags] == [(4, 1), (3, 2)]
+        return
+    copy = cluster.run_command("branch", "create", f"{name}-1", *options, f"--copy-groups={name}")
+    with open_consumer(copy["kafka_config"]) as consumer:
+        partitions = [confluent_kafka.TopicPartition(name, index) for index in range(2)]
+        assert [entry.offset for entry in consumer.committed(partitions, TIMEOUT_S)] == [4, 3]
+
+
 def test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection(
     cluster: Cluster, confluent: ConfluentClient, name: str
 ) -> None:

@@ -35,7 +35,7 @@ impl GroupKey {
         !self.is_production() || matches!(scope, Scope::Fork(_))
     }
 
-    pub(crate) fn is_production(&self) -> bool {
+    pub fn is_production(&self) -> bool {
         self.namespace.is_empty()
     }
 }

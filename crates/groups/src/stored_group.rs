@@ -12,7 +12,7 @@ use crate::offset_table::OffsetTable;
 use crate::store::OFFSET_RETENTION_MS;
 use crate::{
     CommittedOffset, ConsumerRecord, GroupKey, Membership, PartitionId, ResolvedLog, Scope,
-    Silences,
+    Silences, TopicReference,
 };
 
 /// The scope and the member ID of a member that uses the consumer protocol.
@@ -119,8 +119,29 @@ impl StoredGroup {
     /// The offset in each partition of `log` without a committed one, if `log` has replaced a topic
     /// that the group was consuming. Its reset policy could skip records there.
     pub(crate) fn find_initial_offset(&self, name: &str, log: ResolvedLog) -> Option<i64> {
-        let deleted_id = *self.deleted_topics.get(name)?;
-        (!log.topic.is_fork && deleted_id < log.topic.id).then_some(log.first_offset)
+        self.is_successor(name, log.topic).then_some(log.first_offset)
+    }
+
+    /// Like [`Self::find_initial_offset`], for all such partitions. `find_topic` returns the topic
+    /// that has a name, and its first offset.
+    pub fn list_initial_offsets(
+        &self,
+        find_topic: impl Fn(&str) -> Option<(TopicReference, i64)>,
+    ) -> Vec<(PartitionId, i64)> {
+        let mut offsets = Vec::new();
+        for name in self.deleted_topics.keys() {
+            let successor = find_topic(name).filter(|(topic, _)| self.is_successor(name, *topic));
+            let Some((topic, first_offset)) = successor else { continue };
+            let partitions =
+                (0..topic.partition_count).map(|index| PartitionId { topic_id: topic.id, index });
+            let uncommitted = partitions.filter(|id| self.find_committed(*id).is_none());
+            offsets.extend(uncommitted.map(|id| (id, first_offset)));
+        }
+        offsets
+    }
+
+    fn is_successor(&self, name: &str, topic: TopicReference) -> bool {
+        !topic.is_fork && self.deleted_topics.get(name).is_some_and(|&id| id < topic.id)
     }
 
     fn encode_entry(&self, entry_id: &EntryId) -> Option<Bytes> {

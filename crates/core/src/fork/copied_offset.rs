@@ -1,7 +1,7 @@
 //! A consumer group's offset, as a branch or a branch point copies it.
 
 use forklog_encoding::wire_format;
-use forklog_groups::{PartitionId, StoredGroup};
+use forklog_groups::PartitionId;
 
 /// Without metadata, it has the encoding of the pair of its other fields.
 #[wire_format]
@@ -20,20 +20,5 @@ pub struct CopiedOffset {
 impl CopiedOffset {
     pub fn new(partition: PartitionId, offset: i64) -> Self {
         Self { partition, offset, metadata: String::new(), leader_epoch: None }
-    }
-
-    /// The offsets of `group` in the topics that pass `is_selected`.
-    pub fn list_in_group(
-        group: &StoredGroup,
-        is_selected: impl Fn(&u64) -> bool,
-        includes_metadata: bool,
-    ) -> Vec<Self> {
-        let offsets =
-            group.iter_offsets().filter(|(partition, _)| is_selected(&partition.topic_id));
-        let copy = |(partition, offset)| {
-            let metadata = includes_metadata.then(|| group.find_metadata(partition)).flatten();
-            Self { metadata: metadata.unwrap_or_default(), ..Self::new(partition, offset) }
-        };
-        offsets.map(copy).collect()
     }
 }

@@ -2,12 +2,12 @@
 
 use forklog_cluster::RequestError;
 use forklog_cluster::protocol::{GetEndOffsets, ListProductionOffsets, ResponseTo};
-use forklog_core::fork::CopiedOffset;
-use forklog_core::{Feature, LogId};
+use forklog_core::LogId;
 use forklog_groups::list_stored_groups;
 use forklog_replication::Priority;
 use futures::future::try_join_all;
 
+use crate::group_offsets::copy_offsets;
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
 
@@ -35,10 +35,9 @@ pub(crate) async fn list_production_offsets(
         list_stored_groups("", |key| key.namespace.is_empty(), read_page)
     };
     let groups = try_join_all(split_counts.into_iter().map(list_groups)).await?;
-    let includes_metadata = service.cluster.supports(Feature::CompleteCopiedOffsets);
     let groups = groups.into_iter().flatten().map(|(key, group)| {
         let is_selected = |topic_id: &_| topic_ids.contains(topic_id);
-        let mut offsets = CopiedOffset::list_in_group(&group, is_selected, includes_metadata);
+        let mut offsets = copy_offsets(service, (&key, &group), is_selected);
         // A negative offset, such as -1, means that the group has none.
         offsets.retain(|copied| copied.offset >= 0);
         (key.group_id, offsets)
