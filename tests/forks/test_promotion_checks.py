@@ -207,6 +207,36 @@ def test_skip_conflicts_takes_no_part_of_a_transaction(
     assert api.read_values(name) == ["deposit"]
 
 
+@pytest.mark.parametrize("key", ["key", "key" * 100], ids=["short", "truncated"])
+def test_skip_conflicts_promotes_no_skipped_key_in_another_partition(
+    confluent: ConfluentClient, api: HttpClient, name: str, fork: str, key: str
+) -> None:
+    confluent.create_topic(name, 2, PROMOTABLE)
+    api.create_fork(fork, name)
+    for partition in range(2):
+        append_pair(api, fork, key, "fork", partition)
+    assert promote_fork(api, fork, skip_conflicts=True, dry_run=True)["status"] == "ready"
+    append_pair(api, name, key, "parent", 1)
+    assert promote_fork(api, fork, skip_conflicts=True)["status"] == "refused"
+    assert [record["value"] for record in api.search_records(name, key=key)] == ["parent"]
+
+
+def test_skip_conflicts_accepts_shared_keys_that_are_resolved_or_skipped_everywhere(
+    confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 2, PROMOTABLE)
+    api.create_fork(fork, name, mode="continuous")
+    append_pair(api, fork, "resolved", "fork", 0)
+    append_pair(api, name, "resolved", "parent", 1)
+    append_pair(api, fork, "resolved", "fork", 1)
+    for partition in range(2):
+        append_pair(api, fork, "skipped", "fork", partition)
+        append_pair(api, name, "skipped", "parent", partition)
+    report = promote_fork(api, fork, skip_conflicts=True)
+    assert (report["status"], report["promoted_record_count"]) == ("promoted", 2)
+    assert [record["value"] for record in api.search_records(name, key="skipped")] == ["parent"] * 2
+
+
 def test_late_conflict_splits_no_transaction(
     cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str
 ) -> None:

@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::closure::fence_own_attempts;
 use super::report::{find_refusal, list_record_limits};
+use super::skipped_keys::include_skipped_keys;
 use super::transactions::Completion;
 use crate::forks::resolve_fork;
 
@@ -574,6 +575,9 @@ impl Coordinator<'_> {
     /// records since the last search.
     async fn search_other_partitions(&mut self) -> Result<()> {
         self.searches = self.planned_searches.clone();
+        if self.request.skips_conflicts {
+            include_skipped_keys(&mut self.key_scope, &self.results);
+        }
         let lists = self.key_scope.key_hashes.iter().flatten();
         let hash_bytes: usize = lists.map(|(_, list)| list.get_byte_count()).sum();
         self.sends_key_hashes = hash_bytes <= MAX_UNREQUESTED_HASH_BYTES;

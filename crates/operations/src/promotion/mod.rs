@@ -8,6 +8,7 @@ mod closure;
 mod coordinator;
 mod late_conflicts;
 mod report;
+mod skipped_keys;
 mod transactions;
 
 pub(crate) use self::coordinator::promote_fork;
