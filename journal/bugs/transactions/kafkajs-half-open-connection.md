@@ -20,8 +20,24 @@ The first must be refused. The second is plain use: a busy producer's Metadata e
 So refusing both would regularly end each producer whose transactions have several sends.
 
 **Review.** A model-written tester found that this argument covers only checks at the commit, so it is no proof. If Metadata named one leader for all partitions to kafkajs, each retry would reconnect to it:
-with one shard, all 14 faulty commits of the script were refused. That routing and its cost were only reasoned about. The second history also needs an equal record without a key on both sides of a Metadata request,
+with one shard, all 14 faulty commits of the script were refused. The second history also needs an equal record without a key on both sides of a Metadata request,
 which is rare. Refusing only then would miss a loss without a duplicate.
+
+**Failed attempts: one leader.** Two prototypes named the live node with the lowest ID as the leader of all partitions, and that node forwarded kafkajs's batches to the real leaders. They ran on three nodes.
+
+| Connections whose Metadata names one leader | Wrong commits of the script | The same after an earlier commit, `disconnect` and `connect` | A kafkajs consumer, of 60 records |
+| --- | --- | --- | --- |
+| None, as today | 5 of 28 | 7 of 28 | 60 |
+| All of kafkajs that have not fetched | 0 of 28 | Not run | 0, and `fetchTopicOffsets` fails |
+| Those that have carried a transactional request or InitProducerId | 0 of 124 | 11 of 28 | 60 |
+
+Both refused every commit of the script, which is safe. But a node cannot tell whose Metadata a new connection asks for: producers, consumers and admin clients send the same request, with the same client ID.
+
+- The first prototype therefore sends consumers to a node that does not lead their partitions. It would need Fetch and ListOffsets forwarded too, and all traffic of a client ID would then pass through one node.
+  That was not built, and it is the variant that is left to try. It would also apply to each other client that names no software.
+- The second misses a producer that reads Metadata on a new connection. It keeps the real leaders, and its retry can then get the single one, so the commit still lacks or repeats records.
+
+Neither was kept. Their throughput was not measured. Transactional batches are not forwarded today, since a shard would take a forwarded copy for the client's confirmation after an abort; neither prototype addressed that.
 
 These options were reasoned, and not built:
 
