@@ -92,6 +92,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A sole member's delayed commit undid its later one](groups/sole-member-undoes-later-commit.md)
 - [A commit that was sent after an election was refused as late](groups/commit-refused-after-election.md)
 - [`forklog consume --group` exited after a change of the partition count](groups/member-exits-after-added-partitions.md)
+- [A branch's copy of a group skipped records of a recreated topic (partly fixed)](groups/copied-group-skips-recreated-topic.md)
 
 ## Interfaces
 
@@ -326,6 +327,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A promotion took records above its limits to finish a transaction](promotion/completion-exceeds-record-limits.md)
 - [A pass made a false conflict, and `skip_conflicts` dropped a record](promotion/pass-invents-conflict.md)
 - [A repeated promotion with a count left a transaction split](promotion/repeated-promotion-leaves-split-transaction.md)
+- [`skip_conflicts` promoted a key that it reported as skipped](promotion/skipped-key-promoted-in-other-partition.md)
 
 ## Python
 
@@ -656,7 +658,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 44 | 3 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 236 | 178 | 42 | 13 | 3 |
+| [Later finds](#later-finds) | 238 | 179 | 43 | 13 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 18 | 18 | 32 | 13 |
 
@@ -818,11 +820,12 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `restore_of_open_backup_revives_user` | Open: no fix was built | [open-backup-revives-user](restores/open-backup-revives-user.md) | [Expected failure](../../tests/known_bugs/restore_of_open_backup_revives_user.py) |  |
 | `parent_epoch_lowers_fork_offset` | Open: a regression of the raised epochs of forks; no fix was attempted | [parent-epoch-lowers-fork-offset](restores/parent-epoch-lowers-fork-offset.md) | `test_commit_to_a_fork_with_the_epoch_of_its_restored_parent_is_kept` |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
-| `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and a tester found that its proof covers only checks at the commit | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
+| `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and two that name one leader failed too. A tester found that its proof covers only checks at the commit | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
 | A restart of its coordinator fails the transaction of kafka-python with an old `api_version` | Open: a regression since 0.4 | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_unrecognized_kafka_python_commits_after_a_restart` |  |
 | `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork`, `test_later_trim_refuses_no_fork_of_a_fork_of_release_0_4` | 16 bytes for each descriptor |
+| `cutover_loses_recreated_topic_start --branch` | Partly fixed: not in a child of a branch whose topic was recreated, or for the lag of agents and branches; no fix of those was attempted | [copied-group-skips-recreated-topic](groups/copied-group-skips-recreated-topic.md) | `test_branch_and_lag_have_the_first_offset_of_a_recreated_topic` | A group that never reads the new topic has a lag there |
 | A stalled listener refused a connection that followed a name's reuse | Partly fixed: not after a stall of 1 s | [stalled-listener-refuses-new-connection](late-requests/stalled-listener-refuses-new-connection.md) | `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause`, `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause_during_it` | One system call for each connection after a stall |
 | `chained_links_split_transaction` | Partly fixed: by reasoning, not after the middle cluster's cut-over, or for an original beside a copy that has returned | [chained-links-split-transaction](links/chained-links-split-transaction.md) | `test_branch_over_two_links_of_the_source_has_no_part_of_a_transaction`, `test_branch_over_two_sources_has_no_part_of_a_transaction` | Such a branch is refused, also if its origins are unrelated; one more entry in each shard every 2 s |
 | `cutover_hides_records_of_old_retention` | Partly fixed: the cut-over notices the deletion, but the copy still deletes, so a failover lacks those records. That remainder has no expected failure | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention`, `test_cutover_waits_until_a_forklog_source_has_deleted_what_its_copy_has` | Such a cut-over needs `--accept-deleted-records`. A healthy one can wait for the source's retention |
@@ -952,6 +955,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `promotion_overwrites_without_split_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `resumed_promotion_overwrites_nothing_for_the_transaction_of_an_earlier_one` | One more query of the catalog for each promotion |
 | `retried_promotion_splits_transaction` | Fixed | [resumed-promotion-counts-earlier-transaction](promotion/resumed-promotion-counts-earlier-transaction.md) | `concurrent_promotions_split_no_transaction` | One more query of the catalog for each promotion |
 | `resumed_promotion_stays_split_after_append` | Fixed | [resumed-promotion-stays-split-after-append](promotion/resumed-promotion-stays-split-after-append.md) | `repetition_finishes_a_transaction_although_the_fork_has_later_records` | One more query of the catalog for each promotion |
+| `skipped_key_promoted_in_other_partition` | Fixed | [skipped-key-promoted-in-other-partition](promotion/skipped-key-promoted-in-other-partition.md) | `test_skip_conflicts_promotes_no_skipped_key_in_another_partition` | Above 1,000 conflicts, or with a key above 252 bytes, a resolved conflict can be refused |
 | `callback_flush_recurses` | Fixed | [callback-flush-recurses](python/callback-flush-recurses.md) | `test_callbacks_that_flush_store_their_records` | The package overrides a private method of `Future` |
 | `block_skips_due_callbacks` | Fixed: no release has it | [callback-flush-recurses](python/callback-flush-recurses.md) | `test_block_awaits_the_due_callbacks_after_one_has_flushed` | Not measured |
 | `flush_runs_callbacks_of_done_futures` | Fixed: no release has it | [callback-flush-recurses](python/callback-flush-recurses.md) | `test_future_gets_its_result_after_the_callbacks_of_earlier_ones` | Not measured |
