@@ -9,7 +9,7 @@ import random
 import ssl
 import time
 import uuid
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sized
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -18,6 +18,7 @@ from forklog._processes import guard_connection_setup
 from forklog._settings import Settings
 from forklog.errors import (
     ForklogError,
+    InvalidArgumentError,
     PermissionDeniedError,
     UnavailableError,
     convert_http_error,
@@ -36,6 +37,24 @@ def build_path(collection: str, name: str, suffix: str = "") -> str:
 
 def _remove_absent(values: Mapping[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in values.items() if value is not None}
+
+
+class RepeatedParameter(list[bytes]):
+    """The values of a query parameter that occurs once for each."""
+
+
+def _encode_query(parameters: Mapping[str, Any]) -> str:
+    pairs: list[tuple[str, Any]] = []
+    for name, value in parameters.items():
+        if isinstance(value, RepeatedParameter):
+            pairs += [(name, element) for element in value]
+        elif isinstance(value, bytes | bytearray | memoryview):
+            pairs.append((name, bytes(value)))
+        elif isinstance(value, Sized) and not isinstance(value, str):
+            raise InvalidArgumentError(f"{name} must be a single value, but is {value!r}")
+        else:
+            pairs.append((name, value))
+    return urlencode(pairs)
 
 
 class HttpApi:
@@ -84,7 +103,7 @@ class HttpApi:
         `work_time_s` longer for its response.
         """
         if parameters := _remove_absent(query):
-            path = f"{path}?{urlencode(parameters, doseq=True)}"
+            path = f"{path}?{_encode_query(parameters)}"
         content = None if body is None else json.dumps(_remove_absent(body)).encode()
         headers = {**self._headers, "Forklog-Request-Id": uuid.uuid4().hex}
         if idempotency_key is not None:

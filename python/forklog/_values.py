@@ -21,6 +21,7 @@ Time = int | datetime | str
 Duration = timedelta | str
 # Indexes, or a text such as "0-9,42".
 Partitions = Iterable[int] | str
+Headers = Mapping[str, bytes | str | None] | Iterable[tuple[str, bytes | str | None]]
 
 _EPOCH = datetime.fromtimestamp(0, timezone.utc)
 _MILLISECOND = timedelta(milliseconds=1)
@@ -68,13 +69,22 @@ def encode_blob(content: bytes | str | None) -> object:
     return content
 
 
+def list_headers(headers: Headers) -> list[tuple[str, bytes | str | None]]:
+    pairs = list(headers.items() if isinstance(headers, Mapping) else headers)
+    for pair in pairs:
+        # A text of two characters would be unpacked as a name and a value.
+        if isinstance(pair, str):
+            raise InvalidArgumentError(f"headers must have (name, value) pairs, but has {pair!r}")
+    return pairs
+
+
 def encode_new_record(record: Mapping[str, Any]) -> dict[str, Any]:
     """A missing field stays missing. The server checks the names and the types."""
     fields = dict(record)
     for name in fields.keys() & {"key", "value"}:
         fields[name] = encode_blob(fields[name])
     if (headers := fields.pop("headers", None)) is not None:
-        pairs = headers.items() if isinstance(headers, Mapping) else headers
+        pairs = list_headers(headers)
         fields["headers"] = [{"key": key, "value": encode_blob(value)} for key, value in pairs]
     return fields
 

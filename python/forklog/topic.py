@@ -9,11 +9,12 @@ from typing import Any
 from forklog._append_queue import AppendQueue
 from forklog._failures import HandleFailures
 from forklog._flushing_blocks import is_flush_guaranteed
-from forklog._http import HttpApi, build_path
+from forklog._http import HttpApi, RepeatedParameter, build_path
 from forklog._replay import renew_during_iteration, replay_ranges
 from forklog._resource import Resource
 from forklog._settings import Settings
 from forklog._values import (
+    Headers,
     Partitions,
     Time,
     decode_record,
@@ -21,21 +22,16 @@ from forklog._values import (
     encode_new_record,
     encode_partitions,
     encode_time,
+    list_headers,
 )
 from forklog.errors import ForklogError, InvalidArgumentError
 from forklog.models import AppendReceipt, Partitioner, Record
-
-Headers = Mapping[str, bytes | str | None] | Iterable[tuple[str, bytes | str | None]]
-
-
-def _list_headers(headers: Headers) -> list[tuple[str, bytes | str | None]]:
-    return list(headers.items() if isinstance(headers, Mapping) else headers)
 
 
 def _encode_headers(headers: Headers) -> list[tuple[str, bytes | None]]:
     """confluent-kafka cuts a `str` at its first U+0000, and takes no other type as a name."""
     encoded = []
-    for name, value in _list_headers(headers):
+    for name, value in list_headers(headers):
         if "\0" in name:
             raise InvalidArgumentError(f"the header name {name!r} contains U+0000")
         encoded.append((name, None if value is None else encode_bytes(value)))
@@ -163,7 +159,7 @@ class Topic(Resource):
             partitioner: The producers' partitioner, to search only the partition of `key`.
         """
         self._flush_before_read()
-        conditions = _list_headers(headers)
+        conditions = list_headers(headers)
         # A filter's name ends at its first "=", so the nodes cannot evaluate these.
         local_conditions = [(name, value) for name, value in conditions if "=" in name]
         header_filters = [
@@ -176,7 +172,7 @@ class Topic(Resource):
             "records",
             expected_id=self._id,
             key=key,
-            header=header_filters or None,
+            header=RepeatedParameter(header_filters) or None,
             since=encode_time(since),
             until=encode_time(until),
             partitions=encode_partitions(partitions),

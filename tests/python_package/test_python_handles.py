@@ -487,6 +487,39 @@ def test_search_finds_a_header_whose_name_has_an_equals_sign(
         ]
 
 
+def test_search_takes_any_bytes_like_key_as_one_value(service: forklog.Client, topic: str) -> None:
+    handle = service.get_topic(topic)
+    keys = [b"", b"A", b"65", b"\xff\x00"]
+    handle.append_records({"key": key} for key in keys)
+    for key in keys:
+        for argument in key, bytearray(key), memoryview(key):
+            assert [record.key for record in handle.search_records(key=argument)] == [key]
+
+
+@pytest.mark.parametrize(
+    ("parameter", "operation"),
+    [
+        ("key", lambda client, handle: list(handle.search_records(key=[]))),
+        ("partitioner", lambda client, handle: list(handle.search_records(partitioner=()))),
+        ("topic", lambda client, handle: list(client.list_forks(topic=[]))),
+        ("headers", lambda client, handle: list(handle.search_records(headers=["id"]))),
+        ("headers", lambda client, handle: handle.append_record("a", headers=("id", "42"))),
+        (
+            "headers",
+            lambda client, handle: handle.append_records([{"key": "a", "headers": ["id"]}]),
+        ),
+    ],
+)
+def test_argument_of_another_shape_is_refused_instead_of_unpacked(
+    service: forklog.Client,
+    topic: str,
+    parameter: str,
+    operation: Callable[[forklog.Client, forklog.Topic], object],
+) -> None:
+    with pytest.raises(forklog.InvalidArgumentError, match=f"^{parameter} must"):
+        operation(service, service.get_topic(topic))
+
+
 def test_replay_replaces_invalid_bytes_in_a_header_name(
     service: forklog.Client, raw: RawClient, topic: str
 ) -> None:
