@@ -24,6 +24,7 @@ import pytest
 from kafka.protocol.consumer import (
     JoinGroupRequest,
     OffsetCommitRequest,
+    OffsetFetchRequest,
     OffsetForLeaderEpochRequest,
     SyncGroupRequest,
 )
@@ -365,18 +366,14 @@ def test_member_commits_and_reads_a_position_of_a_dropped_log_with_another_name(
         assert consumer.commit(offsets=positions, asynchronous=False)[0].error is None
 
 
-@pytest.mark.parametrize("is_fork", [False, True])
-def test_first_commit_of_a_member_is_refused_only_if_the_new_log_repeats_offsets(
-    cluster: Cluster, raw: RawClient, is_fork: bool
-) -> None:
-    log = ReusedName(cluster, is_fork)
-    log.create_log("old", OLD_RECORD_COUNT)
-    coordinator = raw.connect_coordinator(log.name)
+def join_group(raw: RawClient, name: str) -> Callable[..., Any]:
+    """Subscribes to `name` in the group `name`. Returns a function that commits one partition."""
+    coordinator = raw.connect_coordinator(name)
     # Version 0 of a subscription, without user data.
-    subscription = struct.pack(">hi", 0, 1) + encode_string(log.name.encode()) + b"\xff" * 4
+    subscription = struct.pack(">hi", 0, 1) + encode_string(name.encode()) + b"\xff" * 4
     join = JoinGroupRequest(
         version=3,
-        group_id=log.name,
+        group_id=name,
         session_timeout_ms=300_000,
         rebalance_timeout_ms=300_000,
         member_id="",
@@ -384,18 +381,52 @@ def test_first_commit_of_a_member_is_refused_only_if_the_new_log_repeats_offsets
         protocols=[JoinGroupRequest.JoinGroupRequestProtocol(name="range", metadata=subscription)],
     )
     joined = retry_request(lambda: coordinator.call(join))
-    member = {"group_id": log.name, "member_id": joined.member_id}
+    member = {"group_id": name, "member_id": joined.member_id}
     sync = SyncGroupRequest(version=2, generation_id=joined.generation_id, assignments=[], **member)
     assert coordinator.call(sync).error_code == ErrorCode.NONE
+
+    def commit_partition(**fields: Any) -> Any:
+        entry_type = OffsetCommitRequest.OffsetCommitRequestTopic
+        partition = entry_type.OffsetCommitRequestPartition(**fields)
+        commit = OffsetCommitRequest(
+            version=5,
+            generation_id_or_member_epoch=joined.generation_id,
+            topics=[entry_type(name=name, partitions=[partition])],
+            **member,
+        )
+        return coordinator.call(commit).topics[0].partitions[0]
+
+    return commit_partition
+
+
+@pytest.mark.parametrize("is_fork", [False, True])
+def test_first_commit_of_a_member_is_refused_only_if_the_new_log_repeats_offsets(
+    cluster: Cluster, raw: RawClient, is_fork: bool
+) -> None:
+    log = ReusedName(cluster, is_fork)
+    log.create_log("old", OLD_RECORD_COUNT)
+    commit_partition = join_group(raw, log.name)
     log.admin.delete_topic(log.name)
     log.create_log("new", NEW_RECORD_COUNT)
-    entry_type = OffsetCommitRequest.OffsetCommitRequestTopic
-    partition = entry_type.OffsetCommitRequestPartition(committed_offset=NEW_RECORD_COUNT)
-    commit = OffsetCommitRequest(
-        version=5,
-        generation_id_or_member_epoch=joined.generation_id,
-        topics=[entry_type(name=log.name, partitions=[partition])],
-        **member,
-    )
-    error_code = coordinator.call(commit).topics[0].partitions[0].error_code
+    error_code = commit_partition(committed_offset=NEW_RECORD_COUNT).error_code
     assert is_retriable(error_code) if is_fork else error_code == ErrorCode.NONE
+
+
+@pytest.mark.parametrize("record_count", [0, OLD_RECORD_COUNT])
+def test_commit_in_a_partition_that_the_recreated_topic_lacks_succeeds_and_stores_nothing(
+    cluster: Cluster, raw: RawClient, record_count: int
+) -> None:
+    log = ReusedName(cluster, is_fork=False)
+    log.create_log("old", record_count)
+    commit_partition = join_group(raw, log.name)
+    result = commit_partition(partition_index=len(PARTITIONS), committed_offset=0)
+    assert is_retriable(result.error_code)
+    log.admin.delete_topic(log.name)
+    log.admin.create_topic(log.name, 1)
+    position = {"partition_index": 1, "committed_offset": record_count, "committed_metadata": "old"}
+    retry_request(lambda: commit_partition(**position))
+    cluster.run_command("topic", "add-partitions", log.name, "--total=2")
+    topics = [OffsetFetchRequest.OffsetFetchRequestTopic(name=log.name, partition_indexes=[1])]
+    fetch = OffsetFetchRequest(version=7, group_id=log.name, topics=topics)
+    response = retry_request(lambda: raw.connect_coordinator(log.name).call(fetch))
+    assert not response.topics[0].partitions[0].metadata

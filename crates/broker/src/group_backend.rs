@@ -445,6 +445,7 @@ impl GroupBackend for Backend {
                 false => target.get_log_epoch(),
             }),
             first_offset: target.get_source(0).first_offset,
+            may_have_predecessor: target.may_have_predecessor(),
         };
         Ok(targets.into_iter().map(|target| target.map(to_log)).collect())
     }

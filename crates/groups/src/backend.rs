@@ -39,6 +39,8 @@ pub struct ResolvedLog {
     pub is_readable: bool,
     /// Of each partition. It is above 0 in a recreated topic.
     pub first_offset: i64,
+    /// False if no earlier topic or fork had its name.
+    pub may_have_predecessor: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -219,6 +219,10 @@ impl<B: GroupBackend> Coordinator<B> {
                     continue;
                 };
                 results.extend(partitions.iter().map(|partition| {
+                    // Before it joins again, a member repeats this commit until it succeeds.
+                    if producer.is_none() && !is_reset && is_dropped_partition(log, partition) {
+                        return Ok(());
+                    }
                     let partition_id = require_partition(log.topic, partition.partition_index)?;
                     let offset = admit_offset(log, parse_offset(request, partition)?)?;
                     offsets.insert(partition_id, CommittedOffset { is_reset, ..offset });
@@ -242,15 +246,15 @@ impl<B: GroupBackend> Coordinator<B> {
             };
             Ok(Some(shard.hold_permit(commit, permit)))
         })?;
-        let commit_result = OptionFuture::from(commit).await.unwrap_or(Ok(()));
-        if is_former_member && commit_result.is_ok() && results.iter().all(Result::is_ok) {
+        let commit_result = OptionFuture::from(commit).await;
+        if is_former_member && commit_result == Some(Ok(())) && results.iter().all(Result::is_ok) {
             // The history of requests ends with the term. The marks of offsets protect later resets.
             context.connection_flags.set_former_member(&request.group_id, false);
         }
         if get_short_retention_ms(request).is_some() {
             shard.retention_shortened.notify_one();
         }
-        Ok(results.into_iter().map(|result| result.and(commit_result)).collect())
+        Ok(results.into_iter().map(|result| result.and(commit_result.unwrap_or(Ok(())))).collect())
     }
 
     /// `requested` is `None` for all offsets of the group.
@@ -610,6 +614,16 @@ fn require_partition(topic: TopicReference, index: i32) -> KafkaResult<Partition
         Ok(index) if index < topic.partition_count => Ok(PartitionId { topic_id: topic.id, index }),
         _ => Err(ResponseError::UnknownTopicOrPartition),
     }
+}
+
+/// Whether `partition` has a position in a dropped topic, at an index that its successor `log` lacks.
+/// The position covers no record of `log`, even if the partition is added later. The controller has
+/// confirmed the partition count, except that of a fork.
+fn is_dropped_partition(log: ResolvedLog, partition: &OffsetCommitRequestPartition) -> bool {
+    log.may_have_predecessor
+        && !log.topic.is_fork
+        && partition.partition_index >= log.topic.partition_count.cast_signed()
+        && partition.committed_offset <= log.first_offset
 }
 
 /// Returns `offset` as `log` stores it. Fails if it is from before a reuse of the name.

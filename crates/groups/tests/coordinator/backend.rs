@@ -308,6 +308,7 @@ impl GroupBackend for FakeBackend {
             epoch: Some(create_log_epoch(topic.id)),
             is_readable: true,
             first_offset: get_first_offset(topic.id),
+            may_have_predecessor: true,
         };
         Ok(topics.into_iter().map(|topic| topic.map(to_log)).collect())
     }

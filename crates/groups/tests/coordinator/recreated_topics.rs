@@ -152,3 +152,30 @@ async fn first_offset_of_a_group_without_commits_ends_when_its_member_crashes() 
     rebalance_clients(&mut [&mut successor]).await;
     assert_eq!(successor.fetch_offset("orders").await, Ok(-1));
 }
+
+/// The successor has 4 partitions.
+async fn commit_partition(client: &Client, index: i32, offset: i64) -> KafkaResult<()> {
+    let mut request = client.create_commit_request("orders", offset);
+    request.topics[0].partitions[0].partition_index = index;
+    client.send_commit(request).await[0]
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_position_in_a_dropped_partition_is_acknowledged_only_for_a_confirmed_count() {
+    use kafka_protocol::ResponseError::{CoordinatorLoadInProgress, UnknownTopicOrPartition};
+
+    let mut member = Client::start_production();
+    let administrator = member.clone();
+    rebalance_clients(&mut [&mut member]).await;
+    drop_orders(&member);
+    member.backend.create_topic("orders", SUCCESSOR_ID, false);
+    let first_offset = get_first_offset(SUCCESSOR_ID);
+    assert_eq!(commit_partition(&member, 4, first_offset).await, Ok(()));
+    assert_eq!(commit_partition(&member, 4, first_offset + 1).await, Err(UnknownTopicOrPartition));
+    assert_eq!(commit_partition(&member, -1, 0).await, Err(UnknownTopicOrPartition));
+    member.backend.state.lock().is_controller_down = true;
+    assert_eq!(commit_partition(&member, 4, 0).await, Err(CoordinatorLoadInProgress));
+    member.backend.state.lock().is_controller_down = false;
+    member.leave_group().await.unwrap();
+    assert_eq!(commit_partition(&administrator, 4, 0).await, Err(UnknownTopicOrPartition));
+}
