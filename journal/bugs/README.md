@@ -93,6 +93,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A commit that was sent after an election was refused as late](groups/commit-refused-after-election.md)
 - [`forklog consume --group` exited after a change of the partition count](groups/member-exits-after-added-partitions.md)
 - [A branch's copy of a group skipped records of a recreated topic (partly fixed)](groups/copied-group-skips-recreated-topic.md)
+- [A group stalled after its topic was recreated with fewer partitions](groups/group-stalls-after-smaller-recreation.md)
 
 ## Interfaces
 
@@ -368,6 +369,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [An exception in a `with` block hid a lost record](python/python-exception-in-block-hides-failure.md)
 - [`get_diff` of the Python package 0.4 failed on an upgraded node](python/package-0-4-diff-fails.md)
 - [Callbacks that flush recursed, and lost their records](python/callback-flush-recurses.md)
+- [Python: an argument was unpacked as a sequence](python/python-unpacks-arguments.md)
 
 ## Reads
 
@@ -658,7 +660,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 44 | 3 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 238 | 179 | 43 | 13 | 3 |
+| [Later finds](#later-finds) | 240 | 181 | 43 | 13 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 18 | 18 | 32 | 13 |
 
@@ -882,6 +884,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | An agent's members kept each other in the unresolved scope | Fixed | [agent-members-stay-unresolved](groups/agent-members-stay-unresolved.md) | `members_of_an_agent_leave_the_unresolved_scope_once_their_name_exists` | None |
 | A commit that was sent after an election was refused as late | Fixed | [commit-refused-after-election](groups/commit-refused-after-election.md) | `commit_sent_after_the_election_is_not_refused_as_late`, which did not run without the fix | None |
 | `former_member_cannot_commit_after_election` | Fixed | [former-member-cannot-commit-after-election](groups/former-member-cannot-commit-after-election.md) | `former_member_with_its_own_assignment_commits_after_a_failover` | The rule for former members applies only to aiokafka |
+| `group_stalls_after_smaller_recreation` | Fixed | [group-stalls-after-smaller-recreation](groups/group-stalls-after-smaller-recreation.md) | `test_commit_in_a_partition_that_the_recreated_topic_lacks_succeeds_and_stores_nothing` | Such a commit succeeds, where Kafka refuses it. Transactions and positions under `name.reuse` still get the error |
 | kafkajs read a partition of a recreated topic twice | Fixed | [kafkajs-rereads-after-its-own-rejoin](groups/kafkajs-rereads-after-its-own-rejoin.md) | `sole_member_commits_with_the_generation_before_its_rejoins`, `test_first_commit_of_a_member_is_refused_only_if_the_new_log_repeats_offsets` | The coordinator accepts some commits that Kafka refuses |
 | `member_removal_ends_recreated_start` | Fixed | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_outlives_a_leave_and_a_removal_by_instance_id` | A group that never commits reads the topic again |
 | `uncommitted_group_skips_recreated_topic` | Fixed | [latest-group-rereads-recreated-topic](groups/latest-group-rereads-recreated-topic.md) | `first_offset_outlives_a_join_and_the_end_of_a_session` | A group that never commits reads the topic again |
@@ -967,6 +970,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | A refused `Fork.drop()` hid the records that it had discarded | Fixed | [python-refused-drop-hides-records](python/python-refused-drop-hides-records.md) | `test_refused_drop_keeps_the_failures_of_its_fork` | None |
 | `python_replay_hides_recreation` | Fixed | [python-replay-hides-recreation](python/python-replay-hides-recreation.md) | `test_replay_does_not_end_at_the_end_of_a_recreated_topic` | One request |
 | `python_append_ignores_proxy_error` | Fixed | [python-takes-proxy-error-for-success](python/python-takes-proxy-error-for-success.md) | `test_response_of_a_proxy_is_no_success` | None |
+| Python unpacked an argument as a sequence | Fixed | [python-unpacks-arguments](python/python-unpacks-arguments.md) | `test_search_takes_any_bytes_like_key_as_one_value`, `test_argument_of_another_shape_is_refused_instead_of_unpacked` | A collection is refused, also with one element |
 | `pool_loses_records_after_thread_append` | Fixed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_or_reports_the_records_of_its_tasks` | In a daemonic process, a round trip for each record outside a `with` block |
 | `pool_terminate_hangs_after_append` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_terminates_a_worker_that_holds_the_interpreter_lock` | None |
 | `pool_worker_dies_with_its_forked_child` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | None: the handler is gone | None |
