@@ -93,6 +93,27 @@ def test_offset_of_an_earlier_source_topic_becomes_the_first_offset(
     assert fetch_offset(target, name, name) == 50
 
 
+def test_cutover_copies_the_start_of_a_group_that_ran_across_a_recreation(
+    second_cluster: Cluster, target: Cluster, name: str
+) -> None:
+    create_topic(second_cluster, name, 2)
+    produce_records(second_cluster, name, 5, [1])
+    with open_consumer(second_cluster, name, enable_auto_commit=False) as member:
+        member.subscribe([name])
+        wait_until(lambda: member.poll(0.1) is None and member.assignment(), "the assignment")
+        second_cluster.run_text_command("topic", "drop", name)
+    create_topic(second_cluster, name, 2)
+    produce_records(second_cluster, name, 3, [0, 1])
+    commit_offsets(second_cluster, name, name, {0: 6})
+    with open_link(second_cluster, target, name) as link:
+        link.create()
+        link.run_command("cutover")
+    for cluster in [second_cluster, target]:
+        with open_consumer(cluster, name) as consumer:
+            committed = consumer.committed([TopicPartition(name, i) for i in range(2)], TIMEOUT_S)
+        assert [entry.offset for entry in committed] == [6, 5]
+
+
 def test_consumer_below_the_first_offset_reaches_the_end_of_an_empty_partition(
     second_cluster: Cluster, name: str
 ) -> None:

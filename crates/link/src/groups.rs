@@ -14,8 +14,9 @@ use forklog_client::{
     Client, ClientError, Connection, FetchOptions, GroupListing, OffsetQuery, ResponseError,
     TopicPartition, check_error_code,
 };
+use forklog_kafka::protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use forklog_kafka::protocol::messages::{
-    ConsumerGroupDescribeRequest, GroupId, OffsetFetchRequest,
+    ConsumerGroupDescribeRequest, GroupId, OffsetFetchRequest, TopicName,
 };
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
@@ -34,17 +35,19 @@ const MAX_REQUEST_BYTES: usize = 4 << 20;
 const MAX_WHOLE_GROUP_BYTES: usize = 48 << 20;
 const REQUIRE_STABLE_VERSION: i16 = 7;
 
-/// With `is_final`, it waits for the offsets of an open transaction.
+/// With `is_final`, it waits for the offsets of an open transaction. Only with `topics` does forklog
+/// also return the offsets at which the group starts a recreated topic.
 pub(crate) async fn fetch_offsets(
     connection: Connection,
     topic_ids: &BTreeMap<&str, u64>,
     group_id: &str,
     is_final: bool,
+    topics: Option<&[OffsetFetchRequestTopic]>,
 ) -> Result<Vec<LinkedOffset>, ClientError> {
     let version = connection.get_version::<OffsetFetchRequest>()?;
     let request = OffsetFetchRequest::default()
         .with_group_id(GroupId(group_id.to_owned().into()))
-        .with_topics(None)
+        .with_topics(topics.map(Vec::from))
         .with_require_stable(is_final && version >= REQUIRE_STABLE_VERSION);
     let response = connection.send(&request).await?;
     check_error_code(response.error_code, None)?;
@@ -73,7 +76,7 @@ pub(crate) enum OffsetRead {
     Listed,
     /// Also the target's groups, whose offsets the source can lack, and placeholders.
     All,
-    /// Like `All` without placeholders, and it waits for the offsets of open transactions.
+    /// Like `All` without placeholders. It names the link's partitions, and waits for the offsets of open transactions.
     Final,
 }
 
@@ -93,8 +96,14 @@ pub(crate) async fn read_source_offsets(
     let group_ids = BTreeSet::from_iter(group_ids.filter(|id| matches_any_pattern(patterns, id)));
     let topic_ids = link.topics.iter().map(|topic| (topic.source.name.as_str(), topic.topic_id));
     let (topic_ids, source_groups) = (&BTreeMap::from_iter(topic_ids), &source_groups);
+    let topics = &Vec::from_iter(link.topics.iter().map(|topic| {
+        OffsetFetchRequestTopic::default()
+            .with_name(TopicName(topic.source.name.clone().into()))
+            .with_partition_indexes(Vec::from_iter(0..topic.source.partition_count as i32))
+    }));
     let reads = Vec::from_iter(group_ids.iter().map(|group_id| async move {
-        let attempt = |connection| fetch_offsets(connection, topic_ids, group_id, is_final);
+        let topics = (is_final && source_groups.contains_key(group_id)).then_some(&topics[..]);
+        let attempt = |connection| fetch_offsets(connection, topic_ids, group_id, is_final, topics);
         let offsets = source.retry_on_coordinator(group_id, attempt).await.or_else(|error| {
             match error.get_code() {
                 Some(ResponseError::GroupIdNotFound) => Ok(Vec::new()),

@@ -51,7 +51,7 @@ pub(crate) async fn read_target_offsets(
     let topic_ids = link.topics.iter().map(|topic| (topic.source.name.as_str(), topic.topic_id));
     let topic_ids = &BTreeMap::from_iter(topic_ids);
     let reads = Vec::from_iter(group_ids.iter().map(|group_id| {
-        let attempt = move |connection| fetch_offsets(connection, topic_ids, group_id, false);
+        let attempt = move |connection| fetch_offsets(connection, topic_ids, group_id, false, None);
         target.retry_on_coordinator(group_id, attempt)
     }));
     Ok(futures::stream::iter(reads).buffered(CONCURRENT_REQUEST_COUNT).try_collect().await?)

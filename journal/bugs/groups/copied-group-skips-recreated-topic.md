@@ -1,17 +1,19 @@
-# A branch's copy of a group skipped records of a recreated topic (partly fixed)
+# A branch's or a link's copy of a group skipped records of a recreated topic (partly fixed)
 
-**Found by** a model-written tester: `cutover_loses_recreated_topic_start --branch`. It is a gap in [this fix](recreated-topic-skips-records.md).
+**Found by** a model-written tester: `cutover_loses_recreated_topic_start`, with and without `--branch`. It is a gap in [this fix](recreated-topic-skips-records.md).
 
-**Symptom.** A group ran across its topic's recreation, and had committed one of two partitions. In a branch with `--copy-groups` and `auto.offset.reset=latest`, it skipped the other's five records.
+**Symptom.** A group ran across its topic's recreation, and had committed one of two partitions. After a cut-over, or in a branch with `--copy-groups`, and with `auto.offset.reset=latest`, it skipped the other's five records.
 `group describe` omitted that partition and its lag.
 
 **Cause.** The group's start in such a partition is no stored offset. Only an OffsetFetch that named the partition derived it.
 
 **Fix.** A shard also derives it, from its cluster map, when it lists the offsets of production's groups for a branch, a branch point, `group describe` or the lag metrics.
+A cut-over's last OffsetFetch names the link's partitions. A failover uses the link's placeholders, and skipped nothing in the tester's one run.
 
 **Open.** The map has no topics of branches, so a child branch and the lag still omit that start for a group in a branch. The lag also omits it for an agent's group.
 The fix to try is to send the topics' names and first offsets in the request. Not attempted.
 
 **Test.** `test_branch_and_lag_have_the_first_offset_of_a_recreated_topic`, whose case `branch` is an expected failure. Branch points and the metrics have no test.
+`test_cutover_copies_the_start_of_a_group_that_ran_across_a_recreation` got no offset for the second partition without the fix.
 
 **Cost.** No format changes. A group that never reads the new topic has a lag there, as with an abandoned offset, until its offsets of that topic are deleted.
