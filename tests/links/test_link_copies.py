@@ -1,6 +1,7 @@
 """What a link copies, where it stops, and its cut-over."""
 
 import itertools
+import json
 import random
 import signal
 import threading
@@ -106,6 +107,21 @@ def test_copy_is_read_only_and_can_be_forked(link: Link) -> None:
     target.run_command("fork", "create", f"{name}-live", f"--parent={name}", "--mode=continuous")
     produce_records(link.source, name, 5)
     assert link.wait_for_equal_contents() == read_contents(target, f"{name}-live")
+
+
+def test_new_copy_refuses_a_fork_at_a_time_that_its_source_has_deleted(link: Link) -> None:
+    source, name, now_ms = link.source, link.name, int(time.time() * 1000)
+    create_topic(source, name)
+    records = [{"value": "x", "timestamp_ms": now_ms - hours * 3_600_000} for hours in (9, 7, 5, 3)]
+    lines = "\n".join(map(json.dumps, records))
+    source.run_text_command("produce", name, "--input-format=json", input_text=lines)
+    delete_records(source, name, 0, 3)
+    link.create()
+    link.start_process()
+    wait_until(lambda: link.list_partitions("end_offset") == [len(records)], "the copy")
+    command = ["fork", "create", f"{name}-fork", f"--parent={name}"]
+    assert "has deleted its records" in link.target.attempt_command(*command, "--at=-6h").stderr
+    link.target.run_command(*command, "--at=-1h")
 
 
 def test_creation_is_refused_as_a_whole(link: Link) -> None:

@@ -36,6 +36,13 @@ fn find_max_trimmed_time(shard: &Shard, source: &LogSource) -> Option<i64> {
     }
 }
 
+/// Whether the topic of `source` is a copy whose start precedes that of its link's source, as it does
+/// until its first retention pass.
+fn has_leading_gap(shard: &Shard, source: &LogSource) -> bool {
+    let log = shard.get_log(LogId { owner_id: source.root_id, ..source.log_id });
+    log.is_some_and(|log| log.get_start_offset() < log.get_first_linked_offset())
+}
+
 /// Whether the topic of `source` can have deleted a record from `time_ms` or later, below the
 /// `offsets` that `source` has. For a fork, that includes the trims after its creation.
 fn may_have_trimmed_time(
@@ -45,14 +52,15 @@ fn may_have_trimmed_time(
     time_ms: i64,
 ) -> bool {
     let log_id = LogId { owner_id: source.root_id, ..source.log_id };
-    shard.get_log(log_id).is_some_and(|log| {
-        offsets.start.min(log.get_start_offset()) > source.first_offset
-            && match find_max_trimmed_time(shard, source) {
-                Some(trimmed_time_ms) => trimmed_time_ms >= time_ms,
-                // An idle partition would otherwise refuse all times for good.
-                None => !offsets.is_empty(),
-            }
-    })
+    has_leading_gap(shard, source)
+        || shard.get_log(log_id).is_some_and(|log| {
+            offsets.start.min(log.get_start_offset()) > source.first_offset
+                && match find_max_trimmed_time(shard, source) {
+                    Some(trimmed_time_ms) => trimmed_time_ms >= time_ms,
+                    // An idle partition would otherwise refuse all times for good.
+                    None => !offsets.is_empty(),
+                }
+        })
 }
 
 /// Whether `source` is a fork that lacks no deleted record from `time_ms` or later. Its start never
@@ -120,6 +128,7 @@ impl Cut {
         let end_time_ms = match self.point {
             // A descriptor lists the transactions that are open at its fork point.
             PointRequest::Timestamp(_) if shard.has_transactions(source) => return Ok(None),
+            PointRequest::Timestamp(_) if has_leading_gap(shard, source) => return Ok(None),
             PointRequest::Timestamp(time_ms) => Some(time_ms),
             PointRequest::End => None,
             PointRequest::BeforeTimestamp(time_ms) => {
