@@ -92,7 +92,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [A sole member's delayed commit undid its later one](groups/sole-member-undoes-later-commit.md)
 - [A commit that was sent after an election was refused as late](groups/commit-refused-after-election.md)
 - [`forklog consume --group` exited after a change of the partition count](groups/member-exits-after-added-partitions.md)
-- [A branch's copy of a group skipped records of a recreated topic (partly fixed)](groups/copied-group-skips-recreated-topic.md)
+- [A branch's or a link's copy of a group skipped records of a recreated topic (partly fixed)](groups/copied-group-skips-recreated-topic.md)
 - [A group stalled after its topic was recreated with fewer partitions](groups/group-stalls-after-smaller-recreation.md)
 
 ## Interfaces
@@ -207,6 +207,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [After a staged cut-over, a branch had a part of a transaction](links/staged-cutover-splits-transaction.md)
 - [An open transaction in a source's own topic refused forks of a chained copy](links/stale-sample-refuses-chained-fork.md)
 - [One topic of a link blocked the forks of its other topics](links/unreadable-topic-blocks-forks.md)
+- [A new copy created an empty fork at a time among its source's deleted records](links/new-copy-forks-deleted-time.md)
 
 ## Membership
 
@@ -660,7 +661,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 44 | 3 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 240 | 181 | 43 | 13 | 3 |
+| [Later finds](#later-finds) | 241 | 182 | 43 | 13 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 18 | 18 | 32 | 13 |
 
@@ -827,7 +828,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |
 | A restart of its coordinator fails the transaction of kafka-python with an old `api_version` | Open: a regression since 0.4 | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_unrecognized_kafka_python_commits_after_a_restart` |  |
 | `nested_fork_by_time_refused_after_later_trim` | Partly fixed: a regression since 0.4; not for a parent from before protocol version 7, or one whose creation raced a trim | [later-trim-refuses-nested-fork](forks/later-trim-refuses-nested-fork.md) | `test_later_trim_refuses_no_fork_before_the_first_record_of_a_fork`, `test_later_trim_refuses_no_fork_of_a_fork_of_release_0_4` | 16 bytes for each descriptor |
-| `cutover_loses_recreated_topic_start --branch` | Partly fixed: not in a child of a branch whose topic was recreated, or for the lag of agents and branches; no fix of those was attempted | [copied-group-skips-recreated-topic](groups/copied-group-skips-recreated-topic.md) | `test_branch_and_lag_have_the_first_offset_of_a_recreated_topic` | A group that never reads the new topic has a lag there |
+| `cutover_loses_recreated_topic_start` | Partly fixed: not in a child of a branch whose topic was recreated, or for the lag of agents and branches; no fix of those was attempted | [copied-group-skips-recreated-topic](groups/copied-group-skips-recreated-topic.md) | `test_branch_and_lag_have_the_first_offset_of_a_recreated_topic`, `test_cutover_copies_the_start_of_a_group_that_ran_across_a_recreation` | A group that never reads the new topic has a lag there |
 | A stalled listener refused a connection that followed a name's reuse | Partly fixed: not after a stall of 1 s | [stalled-listener-refuses-new-connection](late-requests/stalled-listener-refuses-new-connection.md) | `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause`, `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause_during_it` | One system call for each connection after a stall |
 | `chained_links_split_transaction` | Partly fixed: by reasoning, not after the middle cluster's cut-over, or for an original beside a copy that has returned | [chained-links-split-transaction](links/chained-links-split-transaction.md) | `test_branch_over_two_links_of_the_source_has_no_part_of_a_transaction`, `test_branch_over_two_sources_has_no_part_of_a_transaction` | Such a branch is refused, also if its origins are unrelated; one more entry in each shard every 2 s |
 | `cutover_hides_records_of_old_retention` | Partly fixed: the cut-over notices the deletion, but the copy still deletes, so a failover lacks those records. That remainder has no expected failure | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention`, `test_cutover_waits_until_a_forklog_source_has_deleted_what_its_copy_has` | Such a cut-over needs `--accept-deleted-records`. A healthy one can wait for the source's retention |
@@ -920,6 +921,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `failover_uses_trial_offset` | Fixed | [failover-uses-trial-offset](links/failover-uses-trial-offset.md) | `test_cutover_refuses_an_offset_that_only_the_target_has` | A group that runs on the copy needs `--keep-offsets` |
 | `large_group_offsets_never_copied` | Fixed | [large-offsets-never-copied](links/large-offsets-never-copied.md) | `large_offsets_are_sent_in_several_requests_of_whole_groups`, `test_group_above_64_mib_is_copied` | One group is limited to 256 MiB |
 | `link_of_continuous_fork_needs_parent` | Fixed: no release has it | [linked-continuous-fork-splits-transaction](links/linked-continuous-fork-splits-transaction.md) | `test_continuous_fork_is_linked_without_access_to_its_parent` | A fork whose parent the link's user cannot see is not checked |
+| `new_copy_forks_deleted_time` | Fixed | [new-copy-forks-deleted-time](links/new-copy-forks-deleted-time.md) | `test_new_copy_refuses_a_fork_at_a_time_that_its_source_has_deleted` | None |
 | `relinked_topics_block_forks` | Fixed | [relinked-topics-block-forks](links/relinked-topics-block-forks.md) | `test_copies_in_the_source_refuse_no_fork_of_its_original` | None |
 | `link_follows_restored_source_silently` | Fixed | [restored-source-changes-cluster-id](links/restored-source-changes-cluster-id.md) | `test_link_stops_after_its_source_is_restored_or_replaced` | A drill has its original's Kafka cluster ID |
 | A resumed link accepted later losses | Fixed | [resume-accepts-later-losses](links/resume-accepts-later-losses.md) | `test_resume_accepts_no_later_loss`, `test_resume_accepts_no_later_loss_within_a_backlog` | A copy with holes can stop again while it catches up |
