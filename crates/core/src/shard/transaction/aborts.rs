@@ -26,7 +26,7 @@ pub(in crate::shard) struct LastAbort {
 }
 
 impl LastAbort {
-    fn new((log_id, root_id): (LogId, TopicId), number: u64, epoch: i16) -> Self {
+    pub(super) fn new((log_id, root_id): (LogId, TopicId), number: u64, epoch: i16) -> Self {
         let is_fork = log_id.owner_id != root_id;
         Self { number, epoch, is_fork, session_id: None, refused_sequence: None }
     }
