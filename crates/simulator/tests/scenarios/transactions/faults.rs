@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use forklog_api::AdminRequest;
+use forklog_simulator::Node;
 use futures::future::{try_join, try_join_all};
 use serde_json::json;
 use tokio::time::timeout;
@@ -289,16 +290,131 @@ fn forced_recovery_keeps_all_or_none_of_a_decided_transaction() {
         nodes[1..].iter().for_each(|node| node.host.erase_disk());
         scenario.cluster.start_servers()?;
         scenario.accept_data_loss().await?;
-        let mut record_count = 0;
-        for partition in list_partitions() {
-            record_count += scenario.read_committed(&partition).await?.len() as i32;
+        check_all_or_no_records(scenario).await
+    });
+}
+
+#[test]
+#[ignore = "prints measurements"]
+fn measure_commit() {
+    run_unsupervised(&create_settings(6, 0, 6), async |scenario| {
+        let (producer, _, _) = start_producer_beside_shard(scenario, 600_000).await?;
+        let mut durations = Vec::new();
+        for id in 0..100 {
+            write_everywhere(&producer, id).await?;
+            let start = tokio::time::Instant::now();
+            producer.end_transaction(true).await?;
+            durations.push(start.elapsed());
         }
-        ensure!(
-            [0, PARTITION_COUNT].contains(&record_count),
-            "the recovery has kept a part of the transaction: {record_count} records"
+        durations.sort();
+        println!(
+            "MEASURE healthy median {:?} p90 {:?} max {:?} mean {:?}",
+            durations[50],
+            durations[90],
+            durations[99],
+            durations.iter().sum::<Duration>() / 100
         );
         Ok(())
     });
+    for (kill_count, timeout_ms) in [(1, 600_000), (2, 600_000), (2, 10_000)] {
+        run_unsupervised(&create_settings(6, 0, 6), async |scenario| {
+            let (producer, mut nodes, _) =
+                start_producer_beside_shard(scenario, timeout_ms).await?;
+            let status = scenario.cluster.get_node(1).get_cluster_status().await?;
+            nodes.sort_by_key(|node| Some(node.get_id()) != status.shards[0].leader);
+            let coordinator_id = producer.find_coordinator().await?.0;
+            let partition = list_partitions().into_iter();
+            let metadata = scenario.client.get_topic_metadata(WIDE).await?;
+            let mut partition = partition
+                .filter(|p| metadata.get_leader(p.partition).ok() == Some(coordinator_id as i32));
+            let partition = partition.next().unwrap();
+            write_everywhere(&producer, 7).await?;
+            nodes[..kill_count].iter().for_each(|node| node.host.cut_power());
+            let start = tokio::time::Instant::now();
+            let commit = async {
+                (producer.end_transaction(true).await.map_err(|e| e.to_string()), start.elapsed())
+            };
+            let restart = async {
+                sleep(Duration::from_secs(20)).await;
+                scenario.cluster.start_servers()
+            };
+            let read = async {
+                while start.elapsed() < Duration::from_secs(40) {
+                    if let Ok(Ok(ids)) =
+                        timeout(Duration::from_secs(1), scenario.read_committed(&partition)).await
+                        && !ids.is_empty()
+                    {
+                        return Some(start.elapsed());
+                    }
+                    sleep(Duration::from_millis(20)).await;
+                }
+                None
+            };
+            let (commit, _, read) = futures::join!(commit, restart, read);
+            println!(
+                "MEASURE killed {kill_count} (coordinator {coordinator_id}, first {}) timeout {timeout_ms}: commit {commit:?} visible {read:?}",
+                nodes[0].get_id()
+            );
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn forced_recovery_keeps_all_or_none_of_a_transaction_that_commits_during_the_outage() {
+    run_unsupervised(&create_settings(6, 0, 6), async |scenario| {
+        let (producer, nodes, name) = start_producer_beside_shard(scenario, 600_000).await?;
+        nodes[0].host.kill_process();
+        write_everywhere(&producer, 7).await?;
+        nodes[1..].iter().for_each(|node| node.host.erase_disk());
+        let result = timeout(Duration::from_secs(10), producer.end_transaction(true)).await;
+        ensure!(result.is_err(), "the commit has ended with {result:?}");
+        scenario.cluster.start_servers()?;
+        scenario.accept_data_loss().await?;
+        ensure!(producer.end_transaction(true).await.is_err(), "the commit has succeeded");
+        Producer::start(scenario, &name, Generation::Classic).await?;
+        check_all_or_no_records(scenario).await
+    });
+}
+
+/// Returns a producer, and the replicas of shard 0. Its coordinator has at most one of them.
+async fn start_producer_beside_shard(
+    scenario: &Scenario,
+    timeout_ms: i32,
+) -> Result<(Producer<'_>, Vec<&Node>, String)> {
+    scenario.client.create_topic(WIDE, PARTITION_COUNT as _, &[]).await?;
+    scenario.cluster.wait_until_healthy().await?;
+    let status = scenario.cluster.get_node(1).get_cluster_status().await?;
+    let replica_ids = &status.shards[0].replicas;
+    for index in 0..100 {
+        let name = format!("orders-{index}");
+        let producer =
+            Producer::start_with_timeout(scenario, &name, Generation::Classic, timeout_ms).await?;
+        let coordinator_id = producer.find_coordinator().await?.0;
+        let mut shards = status.shards.iter().filter(|shard| shard.leader == Some(coordinator_id));
+        if shards
+            .all(|shard| shard.replicas.iter().filter(|id| replica_ids.contains(id)).count() <= 1)
+        {
+            return Ok((
+                producer,
+                replica_ids.iter().map(|&id| scenario.cluster.get_node(id)).collect(),
+                name,
+            ));
+        }
+    }
+    anyhow::bail!("each shard has two of the nodes {replica_ids:?}")
+}
+
+async fn check_all_or_no_records(scenario: &Scenario) -> Result<()> {
+    let mut record_count = 0;
+    for partition in list_partitions() {
+        record_count += scenario.read_committed(&partition).await?.len() as i32;
+    }
+    ensure!(
+        [0, PARTITION_COUNT].contains(&record_count),
+        "the recovery has kept a part of the transaction: {record_count} records"
+    );
+    Ok(())
 }
 
 /// A cluster grows by two nodes, and loses both when one split is frozen and another has finished.
