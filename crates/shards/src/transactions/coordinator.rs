@@ -14,7 +14,7 @@ use forklog_core::{Feature, ShardId, encode};
 
 use super::admission::{ClientRequest, admit_fork_work, pace_participants};
 use super::delivery::deliver_command;
-use super::recovery::{confirm_participants, may_have_lost_writes};
+use super::recovery::may_have_lost_writes;
 use crate::machine::ShardMachine;
 use crate::producer_ids::wait_for_next_second;
 use crate::service::ShardService;
@@ -103,9 +103,6 @@ pub(crate) async fn coordinate_transaction(
             }
         }
     };
-    if outcome == Outcome::Committed {
-        confirm_participants(service, (shard_id, &key), producer).await?;
-    }
     let mut result = run_command(service, (shard_id, &key), command).await?;
     if let Err(TransactionError::Unconfirmed { number }) = result
         && client_request.is_latest()

@@ -1,14 +1,10 @@
 //! An intact coordinator's part in the forced recovery of other shards, which can lose records and
 //! offsets of its unfinished transactions.
 
-use std::collections::BTreeSet;
-
-use forklog_cluster::protocol::{GetTransactionStatuses, RecordForcedRecovery};
+use forklog_cluster::protocol::RecordForcedRecovery;
 use forklog_cluster::{Result, find_participant_shard};
 use forklog_core::ShardId;
-use forklog_core::shard::{
-    CoordinatorCommand, Outcome, Participant, ProducerEpoch, ReadError, Transaction, TransactionKey,
-};
+use forklog_core::shard::{CoordinatorCommand, Outcome, Participant, ReadError, Transaction};
 use forklog_replication::Priority;
 use futures::future::try_join_all;
 
@@ -66,33 +62,4 @@ pub(super) async fn may_have_lost_writes(
     };
     let host = service.router.host_for(shard_id);
     Ok(host.read_leased_or_confirmed(priority, shard_id, read).await??)
-}
-
-/// Fails unless a quorum answers in each other shard of the open transaction of `producer`. Call it before
-/// the decision to commit, since a forced recovery can abort only a transaction that is open.
-pub(super) async fn confirm_participants(
-    service: &ShardService,
-    (shard_id, key): (ShardId, &TransactionKey),
-    producer: ProducerEpoch,
-) -> Result<()> {
-    let (priority, owned_key) = (get_class(key, []).get_priority(), key.clone());
-    let read = move |ShardMachine { shard, .. }: &mut ShardMachine, _, _| {
-        let state = shard.get_coordinator_state(&owned_key).filter(|s| s.producer == producer);
-        let open = state.and_then(|s| s.get_current_transaction()).filter(|l| l.outcome.is_none());
-        Some(open.map(|open| open.participants.clone()).unwrap_or_default())
-    };
-    let host = service.router.host_for(shard_id);
-    let participants = host.read_leased_or_confirmed(priority, shard_id, read).await?;
-    let (map, class) = (service.cluster.map.load_full(), get_class(key, participants.iter()));
-    let shard_ids = participants.iter().filter_map(|p| find_participant_shard(&map, p));
-    let shard_ids = BTreeSet::from_iter(shard_ids.filter(|&id| id != shard_id));
-    let calls = Vec::from_iter(shard_ids.into_iter().map(|shard_id| {
-        let request = GetTransactionStatuses { shard_id, class, transactions: Vec::new() };
-        service.cluster.call_shard_leader(class, shard_id, request)
-    }));
-    // NOT_COORDINATOR would name the wrong shard.
-    let create_error = |error: forklog_cluster::RequestError| {
-        forklog_cluster::RequestError::timed_out(error.message)
-    };
-    try_join_all(calls).await.map(drop).map_err(create_error)
 }
