@@ -17,7 +17,7 @@
 **What remains.**
 
 - `kafkajs_unkeyed_retry_stored_twice` and the rows L1, L4 to L6, L9, L11, W6 to W8, W10, W11 and W15 have no fix.
-- The index of aborts, the other half of the fix of `agent_aborts_stall_production`, changes only a speed, and has no test.
+- The index of aborts, the other half of the fix of `agent_aborts_stall_production`, changes only a speed. It now has [two unit tests](../transactions/agent-transactions-bypass-admission.md), which measure no time.
 - The table has a test for each script. An entry's further tests, such as those of regressions, were not all run without their fixes.
 
 | Entry | Scripts and rows | Tests | Without the fix | Failure |

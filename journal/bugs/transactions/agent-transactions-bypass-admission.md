@@ -16,7 +16,10 @@ The refusal is `COORDINATOR_LOAD_IN_PROGRESS`, which clients already get during 
 **Measured** on 32 cores with a load average above 100. With the index and before ends were paced, production's slowest append beside 100 wide aborts took 2.2 and 0.8 s in two runs, against 0.9 s beside commits. A profile of the second had no scan left. An unoptimized build took 12 s then, and 10 s with paced ends, so it still fails that script; the cause is untraced. The listings' peak was 184 MiB, and that of the open transactions 312 MiB in an unoptimized build, both with a limit of 256.
 
 **Tests.** `agent_ends_its_transaction_but_adds_nothing_while_forks_lack_disk_space`, `long_names_count_against_the_participants_of_agents`, `test_abort_is_charged_for_each_partition` and
-`test_concurrent_listings_stay_within_the_memory_limit`, whose listings took 193 MiB on release 0.4 and 25 MiB with the fix. No test asserts the speed of the index.
+`test_concurrent_listings_stay_within_the_memory_limit`, whose listings took 193 MiB on release 0.4 and 25 MiB with the fix.
+
+The index has two unit tests, which measure no time. `eviction_does_not_scan_the_table` adds an entry that only a scan can find, and failed with the former scan put back.
+`index_evicts_the_same_aborts_as_a_scan_after_replacements_a_restart_and_a_split` failed in each of three runs that left the index stale: at a replacement, at a restart and at a split.
 
 **[Seen to fail](../testing/tests-without-their-fixes.md).** `test_abort_is_charged_for_each_partition` with release 0.4;
 `agent_ends_its_transaction_but_adds_nothing_while_forks_lack_disk_space`, `long_names_count_against_the_participants_of_agents` with the fix disabled.
