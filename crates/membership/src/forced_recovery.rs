@@ -30,7 +30,7 @@ use tokio::time::{Instant, sleep};
 use crate::formation::explain_missing_map;
 use crate::membership::Membership;
 use crate::rewind::{create_overtaken_error, rewind_catalog};
-use crate::split_recovery::{list_descendant_ends, reopen_splits};
+use crate::split_recovery::{find_freed_owners, list_descendant_ends, reopen_splits};
 
 const NEW_REPLICA_TIMEOUT: Duration = Duration::from_secs(10);
 const NEW_REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -479,7 +479,10 @@ async fn recover_existing_groups(
     for (group, request) in pending {
         let shard_id = group.shard_id.expect("only the first group is the controller");
         let descendant_ends = list_descendant_ends(cluster, shard_id, &forced_groups).await?;
-        rewind_catalog(cluster, (shard_id, request.version), group, descendant_ends).await?;
+        let freed_ids =
+            find_freed_owners(cluster, (shard_id, group.survivor_id), &forced_groups).await?;
+        rewind_catalog(cluster, (shard_id, request.version), group, descendant_ends, freed_ids)
+            .await?;
         cluster.call(group.survivor_id, TrafficClass::Production, request).await?;
     }
 

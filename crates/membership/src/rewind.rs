@@ -1,5 +1,7 @@
 //! Rewinds the catalog to the state from which a shard's forced recovery continues.
 
+use std::collections::BTreeSet;
+
 use forklog_api::RecoveredGroup;
 use forklog_cluster::protocol::{
     FindLostForks, GetForcedEndOffsets, ListAuditEvents, ListInexactSources,
@@ -7,7 +9,7 @@ use forklog_cluster::protocol::{
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, CatalogError, RECOVERY_DROP_ACTION, ShardRewind};
 use forklog_core::membership::Group;
-use forklog_core::{LogId, NodeId, ShardId};
+use forklog_core::{LogId, NodeId, ShardId, TopicId};
 
 const CLASS: TrafficClass = TrafficClass::Production;
 
@@ -40,6 +42,7 @@ async fn list_dropped_names(cluster: &Cluster, mut after_sequence: u64) -> Resul
 async fn check_remaining_forks(
     cluster: &Cluster,
     survivor_id: NodeId,
+    freed_ids: &BTreeSet<TopicId>,
     rewind: &mut ShardRewind,
 ) -> Result<()> {
     let shard_id = rewind.shard_id;
@@ -48,10 +51,18 @@ async fn check_remaining_forks(
         let (sources, Some(last_id)) = cluster.call_controller(CLASS, request).await? else {
             return Ok(());
         };
+        for source in &sources {
+            let mut owner_ids =
+                source.prefix.tails.iter().map(|(_, id)| id).chain([&source.root_id]);
+            if owner_ids.any(|id| freed_ids.contains(id)) {
+                rewind.lost_fork_ids.push(source.log_id.owner_id);
+            }
+        }
         if !sources.is_empty() {
             let request = FindLostForks { shard_id, sources };
             rewind.lost_fork_ids.extend(cluster.call(survivor_id, CLASS, request).await?);
         }
+        rewind.lost_fork_ids.sort_unstable();
         rewind.lost_fork_ids.dedup();
         rewind.last_checked_id = last_id;
     }
@@ -63,23 +74,25 @@ pub(crate) async fn rewind_catalog(
     (shard_id, forced_version): (ShardId, u64),
     group: &mut RecoveredGroup,
     descendant_ends: Vec<(LogId, i64)>,
+    freed_ids: BTreeSet<TopicId>,
 ) -> Result<()> {
     let survivor_id = group.survivor_id;
     let mut end_offsets =
         cluster.call(survivor_id, CLASS, GetForcedEndOffsets { shard_id }).await?;
     // Of two ends of one log, the catalog takes the later entry.
     end_offsets.extend(descendant_ends);
+    end_offsets.retain(|(log_id, _)| !freed_ids.contains(&log_id.owner_id));
     end_offsets.sort_unstable();
     let mut rewind = ShardRewind {
         shard_id,
         forced_version,
         end_offsets,
         last_checked_id: 0,
-        lost_fork_ids: Vec::new(),
+        lost_fork_ids: freed_ids.iter().copied().collect(),
         time_ms: 0,
     };
     let sequence = loop {
-        check_remaining_forks(cluster, survivor_id, &mut rewind).await?;
+        check_remaining_forks(cluster, survivor_id, &freed_ids, &mut rewind).await?;
         rewind.time_ms = cluster.get_current_time_ms();
         let command = CatalogCommand::RewindCheckedShard(Box::new(rewind.clone()));
         match commit_command(cluster, CLASS, command).await?.result {

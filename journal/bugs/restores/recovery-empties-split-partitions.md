@@ -31,8 +31,16 @@ A first version of the test kept the survivor's disk full for 20 s. That node fr
 Its node often had the child's copies of them, but an erased node became the child's survivor. Of equal replicas, the recovery now takes the one on the parent's survivor, and loses nothing.
 If the first retained chunk of a moved partition is neither there nor copied, it counts as a release, and the child continues empty.
 Requiring that the newest chunk is missing too failed, since a restart seals that one again from the WAL.
-Keeping the segments was rejected, by reasoning: the node could stay full for good. The split still stalls if only forks have sealed chunks in it: `recovery_ends_although_the_survivor_has_freed_the_moved_records_of_only_a_fork` is an expected failure, and no fix was attempted.
+Keeping the segments was rejected, by reasoning: the node could stay full for good.
 By reading, it also stalls if the child's survivor has only some of the copies. One scenario that deleted a single copy did not show that.
+
+**Freed records of forks only.** That check covered only topics, so the split was reopened and then waited for a fork's chunks for good. Continuing the child empty was rejected, by reasoning: it would lose
+the topics' records that the survivor has in its WAL or in objects. The rewind now drops each fork whose first chunk in such a split is neither there nor copied, and those that inherit from it.
+The collector then deletes their logs, and the split finishes. Of a dropped fork or topic, only the pinned ranges count. The command and the audit log name the forks, as they do other lost ones.
+The first version failed with "the pin table is not built yet", so the recovery now waits up to 10 s for that table. No message changes: `FindLostForks` also takes stored logs.
+`recovery_drops_the_forks_whose_moved_records_the_survivor_has_freed_and_keeps_their_topic` has four cases. With the fix disabled, the split did not end in the two without copies.
+It was not run on real nodes, nor with forks by time or continuous forks. By reading, the split still stalls if the only freed chunks are of a base, are pinned below a live topic's start,
+or are of a dropped owner that only a stopped or continuous fork pins.
 
 **Transactions.** A transaction that the coordinator's survivor had as open could commit afterwards, without the records that were lost. The coordinator now stores the term
 in which it started, and accepts only an abort after a forced recovery's step. [An intact coordinator](open-transaction-commits-after-recovery.md) needed another fix.
@@ -73,8 +81,35 @@ Another model-written tester, who wrote neither the code nor the argument, tried
 
 - The argument starts from a decided transaction. But an intact coordinator decides a commit whose participant has had no majority for any length of time, and so exposes the other parts itself.
   It could first confirm each participant's shard, as a node does for kafkajs with `DescribeTransactionBatches`. The transaction would then still be open at the recovery, which aborts it whole.
-  That needs no clock. It would cost a round in each commit, and readers of the intact partitions would wait for the outage or the transaction's timeout. It was not built.
+  That needs no clock. It would cost a round in each commit, and readers of the intact partitions would wait for the outage or the transaction's timeout. It was built later, as the next section shows.
   So 5 of 6 records after such a commit are an open bug, whatever its response, and no limit. Only a loss between that confirmation and the markers would remain.
 - For a commit that was decided earlier, no third outcome was found.
 - The claim on restores needs the groups to connect all nodes, since `check_one_time` compares only the members of one group. The initial placements of 2 and 48 shards on six nodes do.
   Two sets of nodes without a common shard or controller could be backed up at different times, and split a transaction. That was not run.
+
+## Confirming the participants before the decision: built, and not kept
+
+Before it decides a commit, the coordinator reads the open transaction under its lease, and has each other shard of it answer one confirmed read. If one does not, the producer gets a retriable error.
+It needs no new request. The code and the measurement (`measure_commit`) are in the commit "Confirm the participants' shards before a commit is decided", and the next one removes them.
+
+It works for its case. `forced_recovery_keeps_all_or_none_of_a_transaction_that_commits_during_the_outage` keeps 5 of 6 records without it, and passed all five seeds with it.
+The scenario of a commit that precedes the loss still keeps 5 of 6.
+
+**Measured** in the simulator's time, with five seeds: six nodes, six shards, and transactions of six partitions and one group. Real nodes and stock clients were not run.
+
+| Case | Without the confirmation | With it |
+| --- | --- | --- |
+| No fault: the mean of 100 commits | 14.2 to 15.0 ms | 18.9 to 19.2 ms |
+| A participant's leader loses power: the commit | 0.7 to 1.0 s | 0.9 to 2.4 s |
+| A participant has no majority for 20 s: the commit | Succeeds after 20.8 to 20.9 s | Succeeds after 20.6 to 20.8 s |
+| The same: a reader of an intact partition has the record | After 5.0 to 8.3 s | After 20.6 to 20.8 s |
+| The same, with a transaction timeout of 10 s: the commit | Succeeds after 20.8 to 20.9 s | **Aborted**: `PRODUCER_FENCED` after 11.4 to 12.9 s |
+
+The slower failover is probably the prototype's, whose call to a silent leader does not end at the election. That was not traced.
+
+**Why it is not kept.** The last row. Today a commit that reaches its coordinator survives any outage of a participant from which the nodes return. With the confirmation, an outage that outlasts the transaction's timeout aborts it.
+By reasoning, a sink with a two-phase commit, such as Flink's, then loses the records of a completed checkpoint, and no disk was lost. That is a more common fault than a forced recovery, which the operator asks for with `--accept-data-loss`.
+And every commit takes about 30% longer, while a loss between the confirmation and the markers, or after them, still keeps a part.
+
+**Left to try.** A stored state between open and decided, which does not expire and which only a recovery aborts, would remove the last row. It changes the state file and the protocol, and was not built.
+The bug stays open, and both scenarios are expected failures.

@@ -188,7 +188,7 @@ define_requests! {
         /// What each of `sources` reads in its ancestors' logs.
         ListInheritedExtents { shard_id: ShardId, sources: Vec<LogSource> } -> Vec<Vec<Extent>> = 24;
         /// The forks of `sources` that inherit records which are missing from the state that a forced
-        /// recovery would continue from.
+        /// recovery would continue from. For a stored log, its own records from its prefix's start count.
         FindLostForks { shard_id: ShardId, sources: Vec<LogSource> } -> Vec<TopicId> = 25;
         PromoteWithKeyScope {
             query: PromotionQuery,

@@ -3,6 +3,7 @@
 use forklog_cluster::protocol::{
     CloseTopic, FindLostForks, GetHoldings, GetStops, ListInheritedExtents, ResponseTo, StopForks,
 };
+use forklog_core::TopicId;
 use forklog_core::shard::ShardCommand;
 use forklog_groups::GroupCommand;
 use forklog_replication::Priority;
@@ -62,9 +63,17 @@ pub(super) async fn find_lost_forks(
     service: &ShardService,
     FindLostForks { shard_id, mut sources }: FindLostForks,
 ) -> ResponseTo<FindLostForks> {
+    // A source of `LogSource::from_stored_log` inherits nothing, and can lack only its own records.
+    let stored = sources.extract_if(.., |source| source.root_id == TopicId::MAX);
+    let logs = Vec::from_iter(stored.map(|source| (source.log_id, source.prefix.start)));
+    let mut owner_ids = match logs.is_empty() {
+        true => Vec::new(),
+        false => service.list_freed_owners(shard_id, logs).await?,
+    };
     let read = service.router.host_for(shard_id).read_forced_state(shard_id, move |machine| {
         sources.retain(|source| machine.shard.lacks_inherited_records(source));
-        sources.iter().map(|source| source.log_id.owner_id).collect()
+        owner_ids.extend(sources.iter().map(|source| source.log_id.owner_id));
+        owner_ids
     });
     Ok(read.await?)
 }

@@ -15,6 +15,64 @@ use crate::segment_identity::check_segment_identity;
 use crate::service::ShardService;
 
 impl ShardService {
+    /// The seal indexes of the segments that the live replicas of `child_id` have.
+    async fn list_copied_indexes(&self, child_id: ShardId) -> Result<BTreeSet<u64>> {
+        let (map, mut copied_indexes) = (self.cluster.map.load_full(), BTreeSet::new());
+        for &node_id in map.topology.get_replicas(child_id) {
+            if self.cluster.gossip.get_view().live_nodes.contains_key(&node_id) {
+                let request = ListSegmentFiles { shard_id: child_id };
+                let call = self.cluster.call(node_id, TrafficClass::Production, request);
+                copied_indexes.extend(call.await?);
+            }
+        }
+        Ok(copied_indexes)
+    }
+
+    /// Whether the first chunk of `log_id` after `offset` that no object holds is neither on this node
+    /// nor in a segment of `copied_indexes`.
+    async fn is_chunk_freed(
+        &self,
+        parent_id: ShardId,
+        (log_id, offset): (LogId, i64),
+        copied_indexes: &BTreeSet<u64>,
+    ) -> Result<bool> {
+        let find_chunk = move |machine: &mut ShardMachine| {
+            machine.shard.find_segment_chunk(log_id, offset, machine.durable_index)
+        };
+        let chunk = self.access_shard(Priority::Low, parent_id, find_chunk).await?;
+        let Some(chunk) = chunk else { return Ok(false) };
+        let mut chunks = LiveChunks::default();
+        chunks.add_chunk(&chunk);
+        let id = SegmentId { shard_id: parent_id, seal_index: chunk.seal_index };
+        match check_segment_identity(&self.segments, TransferClass::Urgent, id, &chunks).await {
+            Err(SegmentError::Missing | SegmentError::Corrupt(_)) => {
+                Ok(!copied_indexes.contains(&chunk.seal_index))
+            }
+            result => Ok(result.map(|()| false)?),
+        }
+    }
+
+    /// The owners of the stored `logs` whose chunk at the given offset this node has freed, and of which
+    /// no unfinished split of `parent_id` has a copy.
+    pub(crate) async fn list_freed_owners(
+        &self,
+        parent_id: ShardId,
+        logs: Vec<(LogId, i64)>,
+    ) -> Result<Vec<TopicId>> {
+        let (map, mut copied_indexes) = (self.cluster.map.load_full(), BTreeSet::new());
+        let splits = Vec::from_iter(map.topology.iter_unfinished_splits());
+        for (_, child_id) in splits.into_iter().filter(|&(id, _)| id == parent_id) {
+            copied_indexes.extend(self.list_copied_indexes(child_id).await?);
+        }
+        let mut owner_ids = Vec::new();
+        for log in logs {
+            if self.is_chunk_freed(parent_id, log, &copied_indexes).await? {
+                owner_ids.push(log.0.owner_id);
+            }
+        }
+        Ok(owner_ids)
+    }
+
     /// Whether this node has freed the first retained chunk of a partition that `parent_id` has passed to
     /// `child_id`, and no replica of that has a copy, so that the split could not finish again. A full
     /// node frees what its leader has released, while its own replica still lists it.
@@ -25,30 +83,9 @@ impl ShardService {
     ) -> Result<bool> {
         let map = self.cluster.map.load_full();
         let Some((_, &split)) = map.shard_table.find_origin(child_id) else { return Ok(false) };
-        let mut copied_indexes = BTreeSet::new();
-        for &node_id in map.topology.get_replicas(child_id) {
-            if self.cluster.gossip.get_view().live_nodes.contains_key(&node_id) {
-                let request = ListSegmentFiles { shard_id: child_id };
-                let call = self.cluster.call(node_id, TrafficClass::Production, request);
-                copied_indexes.extend(call.await?);
-            }
-        }
-        let is_freed = async |log_id, offset| -> Result<bool> {
-            let find_chunk = move |machine: &mut ShardMachine| {
-                machine.shard.find_segment_chunk(log_id, offset, machine.durable_index)
-            };
-            let chunk = self.access_shard(Priority::Low, parent_id, find_chunk).await?;
-            let Some(chunk) = chunk else { return Ok(false) };
-            let mut chunks = LiveChunks::default();
-            chunks.add_chunk(&chunk);
-            let id = SegmentId { shard_id: parent_id, seal_index: chunk.seal_index };
-            match check_segment_identity(&self.segments, TransferClass::Urgent, id, &chunks).await {
-                Err(SegmentError::Missing | SegmentError::Corrupt(_)) => {
-                    Ok(!copied_indexes.contains(&chunk.seal_index))
-                }
-                result => Ok(result.map(|()| false)?),
-            }
-        };
+        let copied_indexes = self.list_copied_indexes(child_id).await?;
+        let is_freed =
+            |log_id, offset| self.is_chunk_freed(parent_id, (log_id, offset), &copied_indexes);
         for placement in Vec::from_iter(map.iter_topics().map(|topic| topic.placement)) {
             let topic_id = placement.root_id;
             for partition in split.first_partition..placement.partition_count {

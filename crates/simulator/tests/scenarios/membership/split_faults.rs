@@ -485,47 +485,81 @@ fn survivor_that_has_freed_the_moved_records_of_a_split_continues_its_child_empt
 fn check_recovery_from_full_survivor(has_copies: bool) {
     run_scenario(async |scenario| {
         scenario.append_records(TOPIC, 0..100).await?;
-        recover_from_full_survivor(scenario, has_copies).await?;
+        recover_from_full_survivor(scenario, has_copies, 0..0).await?;
         scenario.append_records(TOPIC, 100..200).await?;
         scenario.restart_cluster().await?;
         scenario.check_records(TOPIC, if has_copies { 0 } else { 100 }..200).await
     });
 }
 
-/// A known issue: the recovery checks only the topics' chunks before it repeats a split.
 #[test]
-#[should_panic(expected = "the recovered split does not end")]
-fn recovery_ends_although_the_survivor_has_freed_the_moved_records_of_only_a_fork() {
-    run_scenario(async |scenario| {
-        scenario.create_fork(FORK, TOPIC).await?;
-        scenario.append_records(FORK, 0..100).await?;
-        recover_from_full_survivor(scenario, false).await?;
-        scenario.append_records(TOPIC, 0..100).await?;
-        scenario.check_records(TOPIC, 0..100).await
-    });
+fn recovery_drops_the_forks_whose_moved_records_the_survivor_has_freed_and_keeps_their_topic() {
+    for (has_copies, drops_parent) in [(false, false), (false, true), (true, false), (true, true)] {
+        run_scenario(async |scenario| {
+            scenario.create_fork("unwritten", TOPIC).await?;
+            scenario.create_fork(FORK, TOPIC).await?;
+            scenario.append_records(FORK, 0..100).await?;
+            scenario.create_fork("nested", FORK).await?;
+            if drops_parent {
+                scenario.client.delete_topic(FORK).await?;
+            }
+            // The topic's records are only in the survivor's WAL.
+            recover_from_full_survivor(scenario, has_copies, 0..3).await?;
+            scenario.append_records(TOPIC, 3..100).await?;
+            scenario.restart_cluster().await?;
+            scenario.check_records(TOPIC, 0..100).await?;
+            scenario.append_records("unwritten", 0..10).await?;
+            scenario.check_records("unwritten", 0..10).await?;
+            for (name, is_kept) in [("nested", has_copies), (FORK, has_copies && !drops_parent)] {
+                scenario.client.invalidate_topic_metadata(name);
+                match is_kept {
+                    true => scenario.check_records(name, 0..100).await?,
+                    false => {
+                        let result = scenario.client.get_topic_metadata(name).await;
+                        let code = result.err().and_then(|error| error.get_code());
+                        assert_eq!(code, Some(ResponseError::UnknownTopicOrPartition), "{name}");
+                    }
+                }
+            }
+            Ok(())
+        });
+    }
 }
 
 /// Splits shard 0 while one node is full, and recovers from that node after it has freed the moved
-/// records.
-async fn recover_from_full_survivor(scenario: &Scenario, has_copies: bool) -> Result<()> {
+/// records. The records `late_ids` of [`TOPIC`] reach it just before it is full, and are not sealed.
+async fn recover_from_full_survivor(
+    scenario: &Scenario,
+    has_copies: bool,
+    late_ids: std::ops::Range<i64>,
+) -> Result<()> {
     sleep(Duration::from_secs(2)).await;
     let status = scenario.cluster.get_node(1).get_cluster_status().await?;
     let leader = scenario.cluster.get_node(status.controller_leader.expect("it is healthy"));
     let survivor = scenario.cluster.list_other_nodes(leader)[0];
     let (disk, directory) = (survivor.host.get_disk(), survivor.get_data_path("shards"));
+    let mut removed_directories = Vec::from_iter((!has_copies).then_some("segments/1"));
+    if !late_ids.is_empty() {
+        scenario.append_records(TOPIC, late_ids).await?;
+        sleep(Duration::from_millis(300)).await;
+        // After that delay, the node does not free the parent's segments in every run.
+        removed_directories.push("segments/0");
+    }
     disk.set_write_failure(directory.clone(), ErrorKind::StorageFull, u64::MAX);
     let request = AdminRequest::SplitShard { shard_id: 0, first_partition: 0 };
     scenario.execute_until_accepted(leader, request).await?;
     sleep(Duration::from_secs(20)).await;
     survivor.host.cut_power();
     disk.set_write_failure(directory, ErrorKind::StorageFull, 0);
-    if !has_copies {
+    if !removed_directories.is_empty() {
         let environment = survivor.host.start_process();
-        let (disk, directory) = (&environment.disk, survivor.get_data_path("segments/1"));
-        for name in disk.list_directory(&directory).await? {
-            disk.remove_file(&directory.join(name)).await?;
+        for directory in removed_directories {
+            let (disk, directory) = (&environment.disk, survivor.get_data_path(directory));
+            for name in disk.list_directory(&directory).await? {
+                disk.remove_file(&directory.join(name)).await?;
+            }
+            disk.sync_directory(&directory).await?;
         }
-        disk.sync_directory(&directory).await?;
     }
     scenario.recover_from_survivor(survivor).await.context("the recovered split does not end")?;
     scenario.check_groups_work(7).await
