@@ -690,7 +690,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | --- | --- | --- | --- | --- |
 | `evicted_aiokafka_undoes_reset` | Partly fixed: not on a new connection, if the offset is deleted, missing in the backup, set by aiokafka or committed since. That is proven unfixable | [aiokafka-commits-old-position](restores/aiokafka-commits-old-position.md) | `former_member_does_not_undo_a_reset`, `test_former_aiokafka_member_does_not_undo_a_reset_on_a_new_connection` | An evicted member gets its uncommitted records again |
 | `old_cluster_acknowledges_after_claim` | Partly fixed: for all but a node that cannot read the store in time, for which it is proven unfixable | [old-cluster-acknowledges-after-claim](restores/old-cluster-acknowledges-after-claim.md) | `old_nodes_stop_before_a_claim_is_complete_and_start_again_only_on_another_prefix`, `old_node_that_was_paused_or_stopped_during_a_claim_acknowledges_nothing`, `test_node_that_was_paused_during_a_claim_acknowledges_no_append` | `claim-objects` takes 10 s, and in a drill stops the original. While the store hangs, appends wait 2 s after a start or a pause |
-| `recovery_empties_split_partitions` | Partly fixed: a repeated split stalls if a full survivor has freed only the records of forks, and by reading if the child's survivor has only some copies | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor`, `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `survivor_that_has_freed_the_moved_records_of_a_split_finishes_it_from_the_copies`, `survivor_that_has_missed_one_split_and_imported_an_unfinished_one_keeps_the_records_of_both`, `recovery_ends_although_the_survivor_has_freed_the_moved_records_of_only_a_fork` | A second copy |
+| `recovery_empties_split_partitions` | Partly fixed: by reading, a repeated split can stall if the child's survivor has only some copies, or a full survivor has freed only a base or certain pinned records | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_several_splits_keeps_the_records_of_their_ancestor`, `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `survivor_that_has_freed_the_moved_records_of_a_split_finishes_it_from_the_copies`, `survivor_that_has_missed_one_split_and_imported_an_unfinished_one_keeps_the_records_of_both`, `recovery_drops_the_forks_whose_moved_records_the_survivor_has_freed_and_keeps_their_topic` | A second copy. Forks whose moved records the survivor has freed are dropped |
 | `cut_off_nodes_serve_dropped_user` | Partly fixed: for all but services, for which it is proven unfixable | [cut-off-nodes-serve-dropped-user](security/cut-off-nodes-serve-dropped-user.md) | `test_only_services_are_served_without_the_controller`, [Expected failure](../../tests/known_bugs/cut_off_nodes_serve_dropped_user.py) | Agents, and administrators other than `admin`, need the controller |
 | `kafkajs_commit_after_abort_loses_records` | Partly fixed: not for a delayed batch with an ignored failure or a timeout | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_send_to_several_partitions_is_exact_after_an_abort`, `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a lost connection can cost kafkajs its transaction |
 | `kafkajs_unkeyed_retry_stored_twice` | Proven unfixable | [indistinguishable-producers](transactions/indistinguishable-producers.md) | [Expected failure](../../tests/known_bugs/kafkajs_unkeyed_retry_stored_twice.py) |  |
@@ -719,7 +719,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `untagged_producer_survives_restore` | Fixed | [untagged-producer-survives-restore](restores/untagged-producer-survives-restore.md) | `burst_gets_tagged_ids_of_its_own_second_and_leaves_half_to_production` | A shard starts at most 1,152 producers a second |
 | `dropped_admin_recovers_old_disk`, `one_node_copy_authorizes_dropped_user` | Fixed | [old-disk-accepts-dropped-login](security/old-disk-accepts-dropped-login.md) | `test_old_disk_alone_serves_no_dropped_user` | Only `admin` logs in to a restarted node without a lease |
 | `query_skips_acceptance` | Fixed | [query-skips-acceptance](security/query-skips-acceptance.md) | `test_administrator_queries_only_an_accepted_fork` | An administrator must accept the fork |
-| `agent_aborts_stall_production` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `test_abort_is_charged_for_each_partition` | Agents' transactions are paced |
+| `agent_aborts_stall_production` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `test_abort_is_charged_for_each_partition`, `eviction_does_not_scan_the_table` | Agents' transactions are paced |
 | `agent_transactions_fill_disk` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `agent_ends_its_transaction_but_adds_nothing_while_forks_lack_disk_space` | Agents' transactions can be refused |
 | `agent_transactions_exceed_memory` | Fixed | [agent-transactions-bypass-admission](transactions/agent-transactions-bypass-admission.md) | `long_names_count_against_the_participants_of_agents` | Long names count against the limit |
 | `commit_succeeds_after_sequence_gap`, `recreated_topic_loses_committed_records` | Fixed | [commit-lacks-refused-batch](transactions/commit-lacks-refused-batch.md) | [`test_refused_batches.py`](../../tests/transactions/test_refused_batches.py) | One commit for each refused request |
@@ -1107,7 +1107,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | Under a reused name, another log's position is refused | Proven unfixable | [new-name-counts-as-reused](reused-names/new-name-counts-as-reused.md) | `test_position_with_an_earlier_epoch_is_refused_only_under_a_reused_name` |  |
 | A fork of a linked topic has a part of a transaction | Partly fixed: not through a cluster of release 0.4 in which the link's user is no administrator | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | `test_end_of_a_copy_is_forked_only_with_whole_transactions`, `test_copy_of_a_copy_in_release_0_4_is_forked_only_with_whole_transactions`, `test_records_that_release_0_4_has_copied_are_forked_only_with_whole_transactions`, `test_copy_that_release_0_4_hides_from_the_link_is_forked_only_with_whole_transactions` | A fork at the end is refused while transactions overlap for 5 s, behind a copy in release 0.4, and after an upgrade until `link run` has confirmed the copy. Two ListOffsets and one entry in each shard, up to every 50 ms |
 | A link from Kafka before 3.1 appends the records of a recreated topic | Fixed | [source-without-topic-ids](links/source-without-topic-ids.md) | `test_source_that_cannot_fetch_by_topic_id_is_refused` | Such a source is refused |
-| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: proven unfixable for a commit that was decided before the loss; open, without an attempt, for one that is decided during the outage; a repeated split can stall | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`, `forced_recovery_keeps_all_or_none_of_a_decided_transaction` | A second copy; open transactions must abort |
+| A forced recovery empties a split's partitions, or keeps a part of a transaction | Partly fixed: proven unfixable for a commit that was decided before the loss; open for one that is decided during the outage, whose attempted fix aborted commits that succeed today; by reading, a repeated split can stall | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | `survivor_that_has_missed_one_split_and_completed_a_later_one_keeps_the_records_of_both`, `transaction_that_is_open_in_a_forced_recovery_can_only_be_aborted`, `forced_recovery_keeps_all_or_none_of_a_decided_transaction`, `forced_recovery_keeps_all_or_none_of_a_transaction_that_commits_during_the_outage` | A second copy; open transactions must abort |
 | kafka-python reports a stopped fork early | Proven unfixable | [stopped-fork-ends](forks/stopped-fork-ends.md) | [`stopped_fork_interrupts_kafka_python`](../../tests/known_bugs/stopped_fork_interrupts_kafka_python.py) |  |
 | An erased node that restarts again confirms an old map | Fixed | [restarted-empty-node-confirms-old-map](reads/restarted-empty-node-confirms-old-map.md) | `test_restart_does_not_confirm_an_old_map` | None |
 
