@@ -90,8 +90,10 @@ impl<'a> PartitionReader<'a> {
             .with_fetch_offset(offset)
             .with_partition_max_bytes(MAX_FETCH_BYTES);
         let topic = FetchTopic::default().with_topic_id(self.topic_id).with_partitions(vec![entry]);
+        // From `min_end_offset`, an empty response usually means the end of the partition.
+        let max_wait_ms = if offset < self.min_end_offset { MAX_WAIT_MS } else { 0 };
         let request = FetchRequest::default()
-            .with_max_wait_ms(MAX_WAIT_MS)
+            .with_max_wait_ms(max_wait_ms)
             .with_min_bytes(1)
             .with_max_bytes(MAX_FETCH_BYTES)
             .with_isolation_level(isolation_level)

@@ -14,6 +14,8 @@ use crate::source_topics::select_configs;
 use crate::start_offsets::read_starts;
 
 const RETENTION_CONFIGS: [&str; 3] = ["cleanup.policy", "retention.bytes", "retention.ms"];
+/// A chunk is sealed within 10 minutes, and `max_trimmed_time_ms` can be that of its last record.
+const MAX_CHUNK_SPAN_MS: i64 = 11 * 60_000;
 
 /// Returns the bytes of the leader's replica of `partition`.
 async fn read_partition_size(target: &Client, partition: &TopicPartition) -> Result<i64> {
@@ -91,7 +93,9 @@ impl DeletedRecords {
                 if !source.describe_configs(name).await?.contains_key(FORK_PROMOTE_ENABLE) {
                     continue;
                 }
-                partitions.retain(|(_, c)| c.max_trimmed_time_ms.is_none_or(|ms| ms >= cutoff_ms));
+                // The time is unknown in a base, whose evicted chunk release 0.4 can keep for days.
+                let min_ms = cutoff_ms + MAX_CHUNK_SPAN_MS;
+                partitions.retain(|(_, c)| c.max_trimmed_time_ms.is_some_and(|ms| ms >= min_ms));
                 min_timestamp = 0;
             }
             let queries = Vec::from_iter(partitions.iter().map(|((_, id), _)| {

@@ -15,9 +15,13 @@
 So under equal configs it deletes all that the copy has deleted, and start offsets can be compared. They differ until its next pass, or until an evicted chunk expires. So the cut-over notes the copy's starts once,
 and waits for the source to reach them. It omits a partition whose `max_trimmed_time_ms` shows that the copy has obeyed the present `retention.ms`. That time alone was rejected by reasoning: it is that of a whole chunk, so it would refuse healthy copies.
 
-**What remains.** The copy still deletes those records, so a failover lacks them. Holding back the copy's retention to the link's last read of the configs would prevent that, and was not built.
+**Correction.** A model-written tester showed two healthy cut-overs that the third fix delayed. A source of release 0.4 kept an evicted base for two more days, and the copy's time was unknown, since a base held the records.
+Another source kept an evicted chunk for the rest of its span, 30 s there. So the wait now needs a known time that is over 11 minutes, a chunk's longest span, above the present cutoff.
+`test_cutover_does_not_wait_for_a_base_that_outlives_its_retention` shows the first case.
+
+**What remains.** With old timestamps, the check misses compacted records, and those that the source deletes within 11 minutes. The copy still deletes those records, so a failover lacks them. Holding back the copy's retention to the link's last read of the configs would prevent that, and was not built.
 
 **Tests.** `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention`, `test_cutover_waits_until_a_forklog_source_has_deleted_what_its_copy_has`, `test_cutover_accepts_a_later_start_of_a_copy_that_is_at_its_size_limit`.
 
 **Cost.** A cut-over after DeleteRecords on the copy alone can need the option. So can one after compaction has shrunk a partition that was at its `retention.bytes`.
-With old timestamps, the command prints the reason at once, and fails only after `--max-wait`. A healthy one can wait for a chunk that only the source has evicted. `CopyState` has one more tagged field at protocol version 7.
+With old timestamps, the command prints the reason at once, and fails only after `--max-wait`. `CopyState` has one more tagged field at protocol version 7.
