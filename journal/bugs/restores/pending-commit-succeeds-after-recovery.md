@@ -21,4 +21,5 @@ After `cluster recover --accept-data-loss`, that call succeeded. Five records we
 **Tests.** `test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records` and `repeated_commit_is_fenced_after_a_forced_recovery`.
 
 **Cost.** Such a commit is fenced also if the survivor has lost nothing. Each commit takes one more read of its coordinator's shard, which needs no message while the lease is valid.
-A coordinator that loses its shard during the markers now answers `NOT_COORDINATOR`, and its successor answers the retry. Not measured. No format changes.
+A coordinator that loses its shard during the markers reads the mark from its successor. At first it answered `NOT_COORDINATOR`, which kafkajs does not repeat:
+during drains, a model-written tester found 10 of 20 such commits stored, against 0 of 23 without the fix. That is a race, and has no test. The time of a commit was not measured. No format changes.

@@ -1,10 +1,12 @@
 //! An intact coordinator's part in the forced recovery of other shards, which can lose records and
 //! offsets of its unfinished transactions.
 
-use forklog_cluster::protocol::RecordForcedRecovery;
+use forklog_cluster::protocol::{GetCoordinatorState, RecordForcedRecovery};
 use forklog_cluster::{Result, find_participant_shard};
 use forklog_core::ShardId;
-use forklog_core::shard::{CoordinatorCommand, Outcome, Participant, ReadError, Transaction};
+use forklog_core::shard::{
+    CoordinatorCommand, CoordinatorState, Outcome, Participant, ReadError, Transaction,
+};
 use forklog_replication::Priority;
 use futures::future::try_join_all;
 
@@ -51,15 +53,28 @@ pub(super) async fn may_have_lost_writes(
     shard_id: ShardId,
     Transaction { key, id, .. }: &Transaction,
 ) -> Result<bool> {
-    let (priority, key, id) = (get_class(key, []).get_priority(), key.clone(), *id);
+    let (class, id) = (get_class(key, []), *id);
+    let is_current = move |state: &CoordinatorState| {
+        state.latest.as_ref().is_some_and(|latest| latest.transaction.id == id)
+    };
+    let local_key = key.clone();
     let read = move |ShardMachine { shard, .. }: &mut ShardMachine, term, _| {
-        let state = shard.get_coordinator_state(&key).filter(|state| {
-            state.latest.as_ref().is_some_and(|latest| latest.transaction.id == id)
-        });
+        let state = shard.get_coordinator_state(&local_key).filter(|state| is_current(state));
         let state =
-            shard.check_key_hash(key.compute_hash()).and(state.ok_or(ReadError::Unavailable));
+            shard.check_key_hash(local_key.compute_hash()).and(state.ok_or(ReadError::Unavailable));
         Some(state.map(|state| state.may_have_lost_writes(term)))
     };
     let host = service.router.host_for(shard_id);
-    Ok(host.read_leased_or_confirmed(priority, shard_id, read).await??)
+    let result = host.read_leased_or_confirmed(class.get_priority(), shard_id, read).await;
+    if let Ok(Ok(is_recovered)) = result {
+        return Ok(is_recovered);
+    }
+    // The transaction has committed, and kafkajs does not repeat EndTxn after NOT_COORDINATOR.
+    let cluster = &service.cluster;
+    let shard_id =
+        cluster.map.load().find_coordinator_shard(key.compute_hash()).unwrap_or(shard_id);
+    let request = GetCoordinatorState { shard_id, key: key.clone() };
+    let state = cluster.call_shard_leader(class, shard_id, request).await?.filter(is_current);
+    let term = cluster.gossip.get_view().get_shard(shard_id).term;
+    Ok(state.ok_or(ReadError::Unavailable)?.may_have_lost_writes(term))
 }
