@@ -468,6 +468,8 @@ class TestReturnedCoordinator:
             return None
 
         def commit_transaction() -> None:
+            # Within 2 s of a node's loss or start, that node can have refused an addition.
+            time.sleep(2.5)
             steps = ["next.connect()", "next.transaction().then((begun) => (transaction = begun))"]
             steps += [format_keyed_send("order", [0]), "transaction.commit()", "next.disconnect()"]
             assert run_steps(*steps) == ["ok"] * len(steps)
@@ -657,6 +659,58 @@ class TestHandover:
         assert set(run_steps(*steps, "begin()", format_pause(1000))) == {"ok"}
         proxy.hooks = {FIND_COORDINATOR: delay_second_lookup, ADD_PARTITIONS_TO_TXN: lose_addition}
         assert run_steps(send, "transaction.commit()") == ["ok", "INVALID_TXN_STATE"]
+
+    def test_addition_that_a_former_coordinator_refuses_hides_no_record(
+        self,
+        cluster: Cluster,
+        raw: RawClient,
+        proxy: HookProxy,
+        name: str,
+        run_steps: RunSteps,
+    ) -> None:
+        """The send's first lookup names the drained node, and its other ones the successor.
+
+        That lookup is for the leader with the lowest ID, whose partition must move too.
+        """
+        coordinator_id = 1
+
+        def has_coordinator(key: str) -> bool:
+            request = FindCoordinatorRequest(version=3, key=key, key_type=1)
+            return retry_request(lambda: raw.connect_node().call(request)).node_id == coordinator_id
+
+        transactional_id = next(filter(has_coordinator, (f"id-{i}" for i in range(100))))
+        lookup_indexes = itertools.count()
+        has_lookup, is_released = threading.Event(), threading.Event()
+
+        def delay_request(_: Link, request: bytes) -> bytes:
+            is_released.wait(TIMEOUT_S)
+            return request
+
+        def delay_later_lookup(link: Link, request: bytes) -> bytes:
+            if next(lookup_indexes) == 0:
+                return request
+            has_lookup.set()
+            return delay_request(link, request)
+
+        producer = f"kafka.producer({{ transactionalId: '{transactional_id}', idempotent: true }})"
+        begin = "next.transaction().then((begun) => (transaction = begun))"
+        steps = [f"(globalThis.next = {producer}).connect()", begin]
+        steps += [format_keyed_send("first", range(4)), "transaction.commit()", begin]
+        assert set(run_steps(*steps)) == {"ok"}
+        proxy.hooks = {FIND_COORDINATOR: delay_later_lookup, ADD_PARTITIONS_TO_TXN: delay_request}
+        send = format_keyed_send("second", range(4))
+        run_steps(f"Promise.resolve(void (globalThis.pending = {send}).catch(() => {{}}))")
+        assert has_lookup.wait(TIMEOUT_S)
+        cluster.run_command("cluster", "drain", str(coordinator_id), "--no-wait")
+        self.wait_for_successors(raw, name, coordinator_id)
+        # Each node learns of the successor meanwhile. The commit is exact in either case.
+        time.sleep(0.3)
+        is_released.set()
+        results = run_steps("pending", "transaction.commit()")
+        start_producer(cluster, transactional_id)
+        committed = self.list_committed_partitions(cluster, name, b"second")
+        assert results != ["ok", "ok"] or committed == list(range(4))
+        assert results[1] != "INVALID_TXN_STATE" or committed == []
 
     def test_reconnection_between_transactions_fails_no_commit(
         self, cluster: Cluster, name: str, run_steps: RunSteps

@@ -41,10 +41,12 @@ pub enum ProducerEvent {
     Failure = 1,
     /// The coordinator has received a request other than a successful AddPartitionsToTxn.
     Checkpoint = 2,
+    /// The node has answered AddPartitionsToTxn with an error.
+    FailedAddition = 3,
 }
 
 /// Indexed by [`ProducerEvent`].
-type EventTimes = [Instant; 3];
+type EventTimes = [Instant; 4];
 
 struct ClassHistory {
     producers: BTreeMap<ProducerKey, EventTimes>,
@@ -55,13 +57,13 @@ struct ClassHistory {
 impl ClassHistory {
     fn record_event(&mut self, key: ProducerKey, event: ProducerEvent, time: Instant) {
         if self.producers.len() >= MAX_PRODUCERS_PER_CLASS {
-            let get_latest = |times: &EventTimes| times[0].max(times[1]).max(times[2]);
+            let get_latest = |times: &EventTimes| times.iter().copied().fold(times[0], Ord::max);
             let mut times = Vec::from_iter(self.producers.values().map(get_latest));
             let median = *times.select_nth_unstable(MAX_PRODUCERS_PER_CLASS / 2).1;
             self.producers.retain(|_, times| get_latest(times) > median);
             self.eviction_time = median;
         }
-        let times = self.producers.entry(key).or_insert([self.eviction_time; 3]);
+        let times = self.producers.entry(key).or_insert([self.eviction_time; 4]);
         times[event as usize] = times[event as usize].max(time);
     }
 
@@ -101,6 +103,22 @@ impl Cluster {
 
     pub fn get_producer_event_age(&self, key: ProducerKey, event: ProducerEvent) -> Duration {
         self.producer_history.get_class(key).lock().get_time(key, event).elapsed()
+    }
+
+    /// Whether a node of `routes` has a failed addition since `start_time`, or cannot be asked.
+    pub async fn may_have_failed_addition(
+        &self,
+        (routes, class): (&ClientRoutes, TrafficClass),
+        key: ProducerKey,
+        start_time: Instant,
+    ) -> bool {
+        let node_ids = routes.list_brokers().into_iter().map(|broker| broker.node_id);
+        let calls = node_ids.map(|node_id| async move {
+            let event = ProducerEvent::FailedAddition;
+            let get_age = || self.call(node_id, class, GetProducerEventAge { key, event });
+            is_event_since(start_time, get_age).await.map_or(true, |order| order == Some(true))
+        });
+        join_all(Vec::from_iter(calls)).await.contains(&true)
     }
 
     /// Whether a node of `routes` has a failure since `start_time`, has a connection since its entry

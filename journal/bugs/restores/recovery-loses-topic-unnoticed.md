@@ -10,4 +10,5 @@
 
 **Test.** `test_consumer_skips_no_record_of_a_topic_that_the_survivor_lacks` read `new-3` and `new-4` without the fix.
 
-**Cost.** None on the path of appends.
+**Cost.** None on the path of appends. As after a restore, an offset that a program commits to a later topic with the epoch of an earlier log [counts as lost](parent-epoch-lowers-fork-offset.md), so its group repeats records.
+A model-written tester showed that (`recovery_lowers_offset_with_older_epoch`). The fix stays, since the bug skipped records.

@@ -45,6 +45,14 @@ pub(super) fn record_checkpoint(client: &Client, producer: ProducerEpoch, time: 
     }
 }
 
+/// The other additions of the same send can succeed at a new coordinator.
+pub(super) fn record_failed_addition(client: &Client, producer: ProducerEpoch) {
+    if client.profile.may_be_kafkajs() {
+        let (key, event) = (create_producer_key(client, producer), ProducerEvent::FailedAddition);
+        client.access.cluster.record_producer_event(key, event, Instant::now());
+    }
+}
+
 /// Counts a connection's requests since it last ended a transaction.
 #[derive(Default)]
 pub(super) struct RequestCounter {

@@ -30,6 +30,8 @@ use crate::client::Client;
 const MAX_LEADER_VERSION_COUNT: usize = 128;
 /// kafkajs's default `metadataMaxAge`, for which it can route batches to a lost node.
 const MAX_METADATA_AGE: Duration = Duration::from_secs(300);
+/// Exceeds kafkajs's first retry backoff of 300 ms. The retry omits only nodes that have answered by then.
+const FAILED_ADDITION_MARGIN: Duration = Duration::from_secs(2);
 
 pub(crate) fn create_producer_key(client: &Client, producer: ProducerEpoch) -> ProducerKey {
     ProducerKey::new(client.principal.is_agent(), client.principal.key, producer)
@@ -265,6 +267,32 @@ impl<'a> CommitCheck<'a> {
                 .await
     }
 
+    /// Whether an addition can have failed at a former coordinator. Its partitions are then no participants.
+    async fn may_have_failed_at_former_coordinator(
+        &self,
+        additions: &Additions,
+        log_count: usize,
+        initial_versions: &[u32],
+    ) -> Result<bool> {
+        let (cluster, routes) = (&self.client.access.cluster, self.client.create_routes());
+        let index = get_version_index(find_shard(cluster, &self.open.transaction.key)?);
+        if list_leader_versions(&routes).get(index) == initial_versions.get(index) {
+            return Ok(false);
+        }
+        let (producer, time) = (self.open.transaction.get_producer(), additions.start_time);
+        let time = time.checked_sub(FAILED_ADDITION_MARGIN).unwrap_or(time);
+        let start_time = self.history.last_end.map_or(time, |(_, end_time)| end_time.max(time));
+        let key = create_producer_key(self.client, producer);
+        let slot = match log_count {
+            1 => self.select_lost_addition_slot(&routes),
+            _ => get_metadata_slot(self.client),
+        };
+        let has_lost_node = cluster.find_last_loss_time(&routes).is_some_and(|t| t >= start_time);
+        Ok(self.may_have_read_metadata(slot, start_time).await
+            && (has_lost_node
+                || cluster.may_have_failed_addition((&routes, self.class), key, start_time).await))
+    }
+
     /// For kafkajs. `initial_versions` are those of the leaders at its InitProducerId.
     async fn may_have_repeated_send(&self, initial_versions: &[u32]) -> Result<bool> {
         let cluster = &self.client.access.cluster;
@@ -275,6 +303,13 @@ impl<'a> CommitCheck<'a> {
         if log_count > 0
             && additions.is_some()
             && self.may_have_lost_first_addition(log_count).await
+        {
+            return Ok(true);
+        }
+        if let Some(additions) = additions.filter(|_| log_count > 0)
+            && self
+                .may_have_failed_at_former_coordinator(additions, log_count, initial_versions)
+                .await?
         {
             return Ok(true);
         }

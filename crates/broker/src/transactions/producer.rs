@@ -27,7 +27,7 @@ use uuid::Uuid;
 use super::coordinator::{
     authorize_key, call_coordinator, create_log_participant, get_class, get_error_code,
 };
-use super::lost_requests::record_checkpoint;
+use super::lost_requests::{record_checkpoint, record_failed_addition};
 use super::omitted_batches::{AdditionHistory, check_batches, list_leader_versions};
 use super::stalled_offsets::ExpectedOffsets;
 use crate::client::Client;
@@ -201,6 +201,7 @@ pub(crate) async fn add_partitions(
     let shared_code = get_error_code(&addition.await, version >= FIRST_FENCED_VERSION);
     if shared_code != 0 {
         session.additions.get_or_insert_default().has_failure = true;
+        record_failed_addition(client, producer);
         record_checkpoint(client, producer, Instant::now());
     }
     let mut resolutions = resolutions.iter();
