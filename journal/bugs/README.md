@@ -650,6 +650,7 @@ The [state of each bug of release 0.4.0](#state-of-the-bugs-of-release-040) foll
 - [An idle close of the coordinator's connection fails kafkajs's commit (partly fixed)](transactions/kafkajs-idle-coordinator-fails-commit.md)
 - [A producer from release 0.4 committed a transaction whose start a recovery had lost](transactions/upgraded-producer-commits-lost-transaction.md)
 - [kafka-python 2 hung in its first offsets after an abort](transactions/kafka-python-2-hangs-after-abort.md)
+- [A drain made a kafkajs commit succeed without a record (partly fixed)](transactions/kafkajs-addition-refused-by-former-coordinator.md)
 
 ## State of the bugs of release 0.4.0
 
@@ -661,11 +662,11 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 44 | 3 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 241 | 182 | 43 | 13 | 3 |
+| [Later finds](#later-finds) | 249 | 186 | 44 | 16 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 18 | 18 | 32 | 13 |
 
-- A row with several scripts counts once for each. The test of an open bug, and that of a remainder, is an expected failure. A remainder that was found by reading or reasoning has none.
+- A row with several scripts counts once for each. The test of an open bug, and that of a remainder, is an expected failure, unless its row says otherwise. A remainder that was found by reading or reasoning has none.
 - A bug is partly fixed if its symptom remains in a case that its entry names.
 - It is proven unfixable only once someone other than the proof's author has checked the proof.
 - The [testers' checks of release 0.5](../testing/release-0.5-check.md) say what was tried, and what was not.
@@ -814,6 +815,8 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
+| A copy by release 0.4 whose source topic is gone cannot be forked at its end | Open: a regression since 0.4 | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
+| A `link run` of release 0.4 beside a current one blocks a cut-over, and forks at the end | Open: a regression since 0.4. The changelog has the upgrade step | [missed-tombstones](links/missed-tombstones.md) | None |  |
 | A request for a producer ID beyond the limit waits for a later second | Open | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `burst_of_producers_waits_for_no_later_second` |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
@@ -822,6 +825,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `small_response_keeps_whole_requests` | Open: no fix was built | [unsent-batches-keep-entries](resources/unsent-batches-keep-entries.md) | [Expected failure](../../tests/known_bugs/small_response_keeps_whole_requests.py) |  |
 | `restore_of_open_backup_revives_user` | Open: no fix was built | [open-backup-revives-user](restores/open-backup-revives-user.md) | [Expected failure](../../tests/known_bugs/restore_of_open_backup_revives_user.py) |  |
 | `parent_epoch_lowers_fork_offset` | Open: a regression of the raised epochs of forks; no fix was attempted | [parent-epoch-lowers-fork-offset](restores/parent-epoch-lowers-fork-offset.md) | `test_commit_to_a_fork_with_the_epoch_of_its_restored_parent_is_kept` |  |
+| `recovery_lowers_offset_with_older_epoch` | Open: a regression since 0.4, by a fix that stays because its bug skipped records | [recovery-loses-topic-unnoticed](restores/recovery-loses-topic-unnoticed.md) | [Expected failure](../../tests/known_bugs/recovery_lowers_offset_with_older_epoch.py) |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and two that name one leader failed too. A tester found that its proof covers only checks at the commit | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
@@ -831,7 +835,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `cutover_loses_recreated_topic_start` | Partly fixed: not in a child of a branch whose topic was recreated, or for the lag of agents and branches; no fix of those was attempted | [copied-group-skips-recreated-topic](groups/copied-group-skips-recreated-topic.md) | `test_branch_and_lag_have_the_first_offset_of_a_recreated_topic`, `test_cutover_copies_the_start_of_a_group_that_ran_across_a_recreation` | A group that never reads the new topic has a lag there |
 | A stalled listener refused a connection that followed a name's reuse | Partly fixed: not after a stall of 1 s | [stalled-listener-refuses-new-connection](late-requests/stalled-listener-refuses-new-connection.md) | `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause`, `test_connection_that_follows_a_reuse_is_not_refused_after_a_pause_during_it` | One system call for each connection after a stall |
 | `chained_links_split_transaction` | Partly fixed: by reasoning, not after the middle cluster's cut-over, or for an original beside a copy that has returned | [chained-links-split-transaction](links/chained-links-split-transaction.md) | `test_branch_over_two_links_of_the_source_has_no_part_of_a_transaction`, `test_branch_over_two_sources_has_no_part_of_a_transaction` | Such a branch is refused, also if its origins are unrelated; one more entry in each shard every 2 s |
-| `cutover_hides_records_of_old_retention` | Partly fixed: the cut-over notices the deletion, but the copy still deletes, so a failover lacks those records. That remainder has no expected failure | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention`, `test_cutover_waits_until_a_forklog_source_has_deleted_what_its_copy_has` | Such a cut-over needs `--accept-deleted-records`. A healthy one can wait for the source's retention |
+| `cutover_hides_records_of_old_retention` | Partly fixed: the copy still deletes, so a failover lacks those records. With old timestamps, the cut-over misses compacted records, and those that the source deletes within 11 minutes. Neither has an expected failure | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_refuses_a_copy_that_has_deleted_records_under_an_earlier_retention`, `test_cutover_waits_until_a_forklog_source_has_deleted_what_its_copy_has` | Such a cut-over needs `--accept-deleted-records` |
 | `link_needs_source_controller` | Partly fixed: a regression since 0.4; not for holes of compaction, or a 0.4 source | [link-needs-source-controller](links/link-needs-source-controller.md) | `test_aborted_transaction_is_copied_without_the_controller_of_the_source` | None |
 | `linked_continuous_fork_splits_transaction` | Partly fixed, by a refusal: by reasoning, not for other kinds of fork, a hidden parent, or a link that release 0.4 has created | [linked-continuous-fork-splits-transaction](links/linked-continuous-fork-splits-transaction.md) | `test_continuous_fork_of_a_following_copy_is_refused_as_a_source` | Such a link is refused even without transactions |
 | `linked_fork_lacks_keys_after_policy_change` | Partly fixed: not through a cluster of release 0.4, or for holes copied before protocol version 7 | [linked-fork-lacks-keys-after-policy-change](links/linked-fork-lacks-keys-after-policy-change.md) | `test_fork_among_records_that_the_source_has_compacted_is_refused`, `test_fork_of_a_copy_of_a_copy_among_compacted_records_is_refused` | A description of the topic for each fetch with holes |
@@ -856,6 +860,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | The tests of the links' fixes had not been seen to fail | Partly fixed: 38 of 62 cases fail at their bug on release 0.4; its entry has the others | [link-tests-on-release-0.4](testing/link-tests-on-release-0.4.md) | None | None |
 | `kafka_python_2_hangs_after_abort` | Partly fixed: a regression since 0.4; by reasoning, only with the default `client_id`, and not after a coordinator's move | [kafka-python-2-hangs-after-abort](transactions/kafka-python-2-hangs-after-abort.md) | `test_only_kafka_python_2_gets_no_refusal_of_its_offsets_after_an_abort` | None |
 | `kafka_python_2_taken_for_kafkajs` | Partly fixed: a regression since 0.4; only with the default `client_id` | [kafka-python-2-taken-for-kafkajs](transactions/kafka-python-2-taken-for-kafkajs.md) | `test_client_id_identifies_kafka_python_without_api_versions` | None |
+| `kafkajs_addition_refused_by_former_coordinator` | Partly fixed: by reasoning, not if the retry takes over 2 s | [kafkajs-addition-refused-by-former-coordinator](transactions/kafkajs-addition-refused-by-former-coordinator.md) | `test_addition_that_a_former_coordinator_refuses_hides_no_record` | After a coordinator's move, more whole commits are refused, and a commit can call each node |
 | A replay node's join fails kafkajs's commits on forks for 5 minutes | Partly fixed: not while another replay node does not serve, or for a join during the transaction, which have no test | [kafkajs-commit-refused-after-replay-join](transactions/kafkajs-commit-refused-after-replay-join.md) | `test_metadata_of_another_producer_fails_no_commit` | None |
 | `kafkajs_commits_without_moved_partition` | Partly fixed: not in some transactions with a second send | [kafkajs-commits-without-moved-partition](transactions/kafkajs-commits-without-moved-partition.md), [kafkajs-second-send-hides-omitted-batch](transactions/kafkajs-second-send-hides-omitted-batch.md) | `test_commit_lacks_no_partition_whose_leader_has_moved` | Reads before each commit |
 | `kafkajs_first_addition_lost` | Partly fixed: by reasoning, not if the lookup's node or the coordinator has lost its memory, or for a lookup right after the previous request | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | `test_lost_first_addition_fails_the_commit` | The first commit on a new connection calls all nodes, and a harmless retry fails its transaction; up to 3 MiB for each node |
@@ -911,6 +916,8 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `link_misses_recovery_at_source_start` | Fixed | [compacted-source-hides-recovery](links/compacted-source-hides-recovery.md) | `reports_the_absence_of_the_last_record_if_the_source_starts_at_the_end_of_the_copy` | A recovery that has lost nothing can stop a partition |
 | `continuous_branch_skips_added_output` | Fixed | [continuous-branch-skips-added-output](links/continuous-branch-skips-added-output.md) | `test_branch_skips_no_input_whose_output_an_added_topic_lacks`, `test_branch_that_races_a_first_copy_skips_no_input` | One more read of the copies' states |
 | `cut_over_source_hides_transactions` | Fixed | [cut-over-source-hides-transactions](links/cut-over-source-hides-transactions.md) | `test_copy_of_a_cut_over_copy_is_forked_only_with_whole_transactions` | A description of the source after more fetches |
+| `cutover_waits_days_for_old_base` | Fixed: no release has it | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | `test_cutover_does_not_wait_for_a_base_that_outlives_its_retention` | The cut-over misses deleted compacted records with old timestamps |
+| `cutover_waits_for_evicted_chunk` | Fixed: no release has it | [cutover-hides-records-of-old-retention](links/cutover-hides-records-of-old-retention.md) | None | The cut-over misses records with old timestamps that the source deletes within 11 minutes |
 | `cutover_skips_input_of_reset_group` | Fixed | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | `test_cutover_refuses_a_group_whose_input_only_the_source_still_has` | More cut-overs need `--keep-offsets` |
 | `cutover_accepts_trimmed_group_offset` | Fixed | [cutover-skips-deleted-input](links/cutover-skips-deleted-input.md) | `test_cutover_refuses_a_group_whose_input_only_the_source_still_has` | An abandoned group needs `--keep-offsets` |
 | No status showed that a link copied no group offsets | Fixed | [failing-offset-rounds-only-logged](links/failing-offset-rounds-only-logged.md) | `test_status_shows_why_group_offsets_are_not_copied` | One entry for each round |
@@ -921,6 +928,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `failover_uses_trial_offset` | Fixed | [failover-uses-trial-offset](links/failover-uses-trial-offset.md) | `test_cutover_refuses_an_offset_that_only_the_target_has` | A group that runs on the copy needs `--keep-offsets` |
 | `large_group_offsets_never_copied` | Fixed | [large-offsets-never-copied](links/large-offsets-never-copied.md) | `large_offsets_are_sent_in_several_requests_of_whole_groups`, `test_group_above_64_mib_is_copied` | One group is limited to 256 MiB |
 | `link_of_continuous_fork_needs_parent` | Fixed: no release has it | [linked-continuous-fork-splits-transaction](links/linked-continuous-fork-splits-transaction.md) | `test_continuous_fork_is_linked_without_access_to_its_parent` | A fork whose parent the link's user cannot see is not checked |
+| `cutover_waits_for_key_comparisons` | Fixed: no release has it | [missed-tombstones](links/missed-tombstones.md) | None | None |
 | `new_copy_forks_deleted_time` | Fixed | [new-copy-forks-deleted-time](links/new-copy-forks-deleted-time.md) | `test_new_copy_refuses_a_fork_at_a_time_that_its_source_has_deleted` | None |
 | `relinked_topics_block_forks` | Fixed | [relinked-topics-block-forks](links/relinked-topics-block-forks.md) | `test_copies_in_the_source_refuse_no_fork_of_its_original` | None |
 | `link_follows_restored_source_silently` | Fixed | [restored-source-changes-cluster-id](links/restored-source-changes-cluster-id.md) | `test_link_stops_after_its_source_is_restored_or_replaced` | A drill has its original's Kafka cluster ID |
@@ -1020,6 +1028,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `old_node_acknowledges_forwarded_append` | Fixed | [old-node-acknowledges-forwarded-append](restores/old-node-acknowledges-forwarded-append.md) | `resumed_leader_acknowledges_no_write_before_it_has_tried_to_read_the_owner` | While the store hangs, more writes wait 2 s after a start or a pause |
 | `open_transaction_commits_after_recovery` | Fixed | [open-transaction-commits-after-recovery](restores/open-transaction-commits-after-recovery.md) | `test_transaction_with_a_recovered_participant_can_only_be_aborted`, `open_transaction_that_a_split_has_moved_cannot_commit_after_a_forced_recovery`, `open_transaction_of_a_forced_recovery_cannot_commit_after_a_split` | A recovery needs a leader in each intact shard |
 | A commit that waits for a forced recovery succeeds without a lost record | Fixed: it is fenced, with an unknown outcome. The [audit's row](#audit-wrong-answers) has the part that stays committed | [pending-commit-succeeds-after-recovery](restores/pending-commit-succeeds-after-recovery.md) | `test_commit_that_waits_for_a_recovery_succeeds_only_with_all_records`, `repeated_commit_is_fenced_after_a_forced_recovery`, which did not run without the fix | It is fenced also if nothing was lost; one leased read for each commit |
+| kafkajs got `NOT_COORDINATOR` for a stored commit | Fixed: no release has it | [pending-commit-succeeds-after-recovery](restores/pending-commit-succeeds-after-recovery.md) | None: it is a race | A read from the coordinator's successor |
 | `recovery_freezes_split_parent` | Fixed | [recovery-freezes-split-parent](restores/recovery-freezes-split-parent.md) | `one_recovery_finishes_a_split_whose_child_has_no_surviving_replica_yet` | Not measured |
 | `second_event_rewinds_fork_group` | Fixed: no release has it | [recovery-leaves-fork-epoch-behind](restores/recovery-leaves-fork-epoch-behind.md) | `test_restore_keeps_a_fork_offset_from_after_a_recovery` | A recovery also rewrites the descriptors of forks with an earlier truncation |
 | `recovery_skips_records_of_lost_topic` | Fixed | [recovery-loses-topic-unnoticed](restores/recovery-loses-topic-unnoticed.md) | `test_consumer_skips_no_record_of_a_topic_that_the_survivor_lacks` | None |
@@ -1043,7 +1052,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | `aiokafka_consumer_stalls_beside_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `aiokafka_sends_to_leaderless_partition` | Fixed | [aiokafka-commits-without-expired-batch](transactions/aiokafka-commits-without-expired-batch.md) | `test_aiokafka_is_told_that_a_partition_has_no_leader` | aiokafka's commits are checked instead |
 | `corrupt_batch_is_missing_from_commit` | Fixed | [commit-lacks-corrupt-batch](transactions/commit-lacks-corrupt-batch.md) | `test_batch_that_is_damaged_in_transit_is_repeated` | A batch that is always corrupt is retried |
-| `returned_coordinator_refuses_commit` | Fixed: no release has it | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | `test_transactions_of_another_coordinator_fail_no_commit` | None |
+| `returned_coordinator_refuses_commit` | Fixed: no release has it | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | `test_transactions_of_another_coordinator_fail_no_commit`, which [waits 2.5 s](transactions/kafkajs-addition-refused-by-former-coordinator.md) before each transaction | None |
 | `branch_lookups_refuse_commit` | Fixed: no release has it | [kafkajs-first-addition-lost](transactions/kafkajs-first-addition-lost.md) | `test_lookups_of_another_branch_refuse_no_commit_on_a_new_connection` | None |
 | After an abort, a reconnection made kafkajs commit keyed records twice | Fixed | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_within_a_transaction_after_an_abort_loses_no_record` | After an abort, a reconnection fails a transaction in a topic with several partitions |
 | `kafkajs_second_addition_lost` | Fixed | [kafkajs-second-addition-lost](transactions/kafkajs-second-addition-lost.md) | `test_lost_addition_hides_no_record_of_a_transaction_with_one_participant` | After a reconnection to the coordinator, a commit to one partition can be refused, as in release 0.4 |

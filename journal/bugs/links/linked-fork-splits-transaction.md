@@ -48,6 +48,7 @@ Neither prototype ran under continuous transactions, which need samples.
 **Third fix.** A log that has had no report with details counts all its records as transactional. Readers derive that, and the first entry of protocol version 7 stores it, so replicas of release 0.4 apply the same state.
 Later records from a process of release 0.4 count too. For a source of release 0.4, the process lists its links, and describes a copy as one that has confirmed nothing. So forks at the end are refused until that source is upgraded or cut over.
 The confirmation against the origin was not built, since a process has one source's credential.
+A model-written tester showed that forks at the end stay refused if the source's topic is gone (3 of 3 runs), and while a process of release 0.4 runs beside a current one (1 run). Neither has a fix or a test.
 
 **Tests.** `tests/links/test_link_transactions.py`. Two are expected failures: `test_end_of_a_copy_is_forked_while_transactions_overlap`,
 and `test_copy_that_release_0_4_hides_from_the_link_is_forked_only_with_whole_transactions`.

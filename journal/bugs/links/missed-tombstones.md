@@ -43,11 +43,15 @@ The aborts of release 0.4 are no holes under `read_uncommitted`, so they cause n
 One run had a source of release 0.4 with 200,000 keys of 250 bytes, a pass every few seconds, and transactions of updates and tombstones, a fifth of them aborted. The link was killed four times for 6 s, and kept following.
 Then one key was purged. The cut-over copied the rest, compared the keys and failed for that key, all in 1.2 s, with debug builds on a loaded host. No real Kafka broker was run.
 
+**Correction.** A model-written tester's `cutover_waits_for_key_comparisons` took 24 s for 100 partitions that ended with a transaction marker, against 2 s without the fourth fix. Each comparison waited in its last fetch from each cluster.
+That fetch no longer waits. No test covers that.
+
 **What remains.**
 
 - The partition has copied later records when it stops, so readers, forks and a failover can have the deleted key. Refusing forks while a comparison is pending would refuse them after each first copy, for as long as a full read takes.
 - After `--accept-data-loss`, the values below that end are not compared, since the accepted keys would stop the partition again.
 - A value below the source's start is not compared. The copy keeps it until its own retention deletes it.
+- While a process of release 0.4 has the first share, nobody compares the keys, so a cut-over does not end (2 of 2 runs of that tester). It passed once that process was stopped. No fix was built.
 
 **Tests.** `link_stops_at_a_hole_after_a_delayed_report_or_a_raised_tombstone_retention`, `test_partition_stops_if_the_source_has_purged_a_key_with_new_configs`,
 `link_stops_only_at_a_purge_beyond_its_end_and_the_horizon_of_its_first_read`, `link_stops_at_a_hole_of_kafka_without_a_known_policy_unless_it_is_in_the_first_copy`.
