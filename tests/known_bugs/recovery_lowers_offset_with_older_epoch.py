@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """After a forced recovery, an offset that is copied with its leader epoch to a new topic becomes 0.
 
 The recovery loses nothing, and both topics are written after it. The control has no recovery.
