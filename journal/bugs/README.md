@@ -662,7 +662,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 44 | 3 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 249 | 186 | 44 | 16 | 3 |
+| [Later finds](#later-finds) | 253 | 186 | 44 | 20 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 18 | 18 | 32 | 13 |
 
@@ -815,16 +815,20 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 
 | Bug | State | Entry | Test | Cost |
 | --- | --- | --- | --- | --- |
+| `branch_refused_for_former_consumer` | Open: a regression since 0.4, by a fix that stays because its bug skipped records | [copied-group-skips-recreated-topic](groups/copied-group-skips-recreated-topic.md) | [Expected failure](../../tests/known_bugs/branch_refused_for_former_consumer.py) |  |
 | A copy by release 0.4 whose source topic is gone cannot be forked at its end | Open: a regression since 0.4 | [linked-fork-splits-transaction](links/linked-fork-splits-transaction.md) | None |  |
 | A `link run` of release 0.4 beside a current one blocks a cut-over, and forks at the end | Open: a regression since 0.4. The changelog has the upgrade step | [missed-tombstones](links/missed-tombstones.md) | None |  |
 | A request for a producer ID beyond the limit waits for a later second | Open | [burst-refuses-producer-ids](producers/burst-refuses-producer-ids.md) | `burst_of_producers_waits_for_no_later_second` |  |
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
+| `skip_conflicts_refuses_shared_key` | Open: a regression since 0.4, by a fix that stays because its bug promoted skipped keys | [skipped-key-promoted-in-other-partition](promotion/skipped-key-promoted-in-other-partition.md) | [Expected failure](../../tests/known_bugs/skip_conflicts_refuses_shared_key.py) |  |
+| `python_search_misses_enum_key` | Open: a regression since 0.4. Its correction of one line is in the entry | [python-unpacks-arguments](python/python-unpacks-arguments.md) | [Expected failure](../../tests/known_bugs/python_search_misses_enum_key.py) |  |
 | `max_timestamp_of_fork_never_answered` | Open: no fix was built | [max-timestamp-lookup-never-ends](reads/max-timestamp-lookup-never-ends.md) | [Expected failure](../../tests/known_bugs/max_timestamp_of_fork_never_answered.py) |  |
 | `pins_block_production_beside_free_nodes` | Open: no fix was attempted | [pins-block-production](resources/pins-block-production.md) | `replicas_that_a_fork_fills_move_to_larger_nodes` |  |
 | `small_response_keeps_whole_requests` | Open: no fix was built | [unsent-batches-keep-entries](resources/unsent-batches-keep-entries.md) | [Expected failure](../../tests/known_bugs/small_response_keeps_whole_requests.py) |  |
 | `restore_of_open_backup_revives_user` | Open: no fix was built | [open-backup-revives-user](restores/open-backup-revives-user.md) | [Expected failure](../../tests/known_bugs/restore_of_open_backup_revives_user.py) |  |
 | `parent_epoch_lowers_fork_offset` | Open: a regression of the raised epochs of forks; no fix was attempted | [parent-epoch-lowers-fork-offset](restores/parent-epoch-lowers-fork-offset.md) | `test_commit_to_a_fork_with_the_epoch_of_its_restored_parent_is_kept` |  |
+| A forced recovery drops a child that inherits none of a freed fork's lost records | Open: shown only with segments that the tester deleted. Its fix stays, since the split stalled without it | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | None |  |
 | `recovery_lowers_offset_with_older_epoch` | Open: a regression since 0.4, by a fix that stays because its bug skipped records | [recovery-loses-topic-unnoticed](restores/recovery-loses-topic-unnoticed.md) | [Expected failure](../../tests/known_bugs/recovery_lowers_offset_with_older_epoch.py) |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and two that name one leader failed too. A tester found that its proof covers only checks at the commit | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |

@@ -17,3 +17,7 @@ The fix to try is to send the topics' names and first offsets in the request. No
 `test_cutover_copies_the_start_of_a_group_that_ran_across_a_recreation` got no offset for the second partition without the fix.
 
 **Cost.** No format changes. A group that never reads the new topic has a lag there, as with an abandoned offset, until its offsets of that topic are deleted.
+
+**Open: a regression of this fix.** A model-written tester's `branch_refused_for_former_consumer` is an expected failure. A group runs across a recreation, and then consumes only another topic.
+Once the new topic has deleted a record, a branch with `--at` or `--history` that copies the group is refused (2 of 2 runs). So was a cut-over whose copy started above its source (1 run).
+`list_positions` lists the first offset for as long as the group exists, whatever it subscribes to. The fix to try raises such an offset to the branch's start. The present fix stays, since its bug skipped records.

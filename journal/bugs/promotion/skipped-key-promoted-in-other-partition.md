@@ -15,3 +15,6 @@ A key that all its partitions skip refuses nothing.
 
 **Cost.** No format changes. With a conflict, each search sorts the fork's key hashes once more. If a report lacks a conflict (above 1,000) or can have truncated a key (above 252 bytes), all shared keys of its partition are searched,
 which can refuse a resolved conflict. Not measured.
+
+**Open: a regression of this fix.** That search also refuses a key that all its partitions would skip. A model-written tester's `skip_conflicts_refuses_shared_key` is an expected failure.
+The fix to try lets the leaders return the hashes of their conflicts. The present fix stays: of 150 generated cases, it refused 26 needlessly and promoted no skipped key, whereas 32 promoted one without it.

@@ -42,6 +42,10 @@ The first version failed with "the pin table is not built yet", so the recovery 
 It was not run on real nodes, nor with forks by time or continuous forks. By reading, the split still stalls if the only freed chunks are of a base, are pinned below a live topic's start,
 or are of a dropped owner that only a stopped or continuous fork pins.
 
+**Open: a regression of that fix.** A model-written tester then ran it on real nodes, but deleted the survivor's segments itself, since the full node freed none. The recovery also dropped a child that inherited only
+intact records of an unmoved partition, because its parent had lost another partition (2 of 2 runs). By the code, the rewind removes the ends of all of a freed owner's partitions, and should remove only those of the freed logs.
+The fix stays: without it, the topic's moved partitions were unreadable after the same fault (1 run). No test shows this case.
+
 **Transactions.** A transaction that the coordinator's survivor had as open could commit afterwards, without the records that were lost. The coordinator now stores the term
 in which it started, and accepts only an abort after a forced recovery's step. [An intact coordinator](open-transaction-commits-after-recovery.md) needed another fix.
 
