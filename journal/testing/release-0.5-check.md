@@ -30,6 +30,26 @@ the changes to truncated offsets and lost transactions (`2e4c1e98`), the repaire
 
 The [check after the last fixes](release-0.5-histories.md) has its own entry.
 
+## Scripts and demo on `199502d4`
+
+The reproduction scripts ran once, 14 at a time, at load averages of up to 260. The same nine failed as on `12d53be7`, with the same symptoms. The [bug index](../bugs/README.md#the-scripts-on-release-05) explains each.
+
+| Scripts | Passed in the first run | Failed |
+| --- | --- | --- |
+| `worst` | 41 of 44 | `kafkajs_unkeyed_retry_stored_twice`, `cut_off_nodes_serve_dropped_user`, and the setup of `revoked_group_grant_erases_copied_offsets` |
+| `wrong_answers` | 47 of 47 | |
+| `outages` | 42 of 46 | `copy_on_fork_fences_production`, `dead_replay_node_stops_expiry`, `kafkajs_cannot_commit_after_reconnection`, and the setup of `fork_tails_prolong_split` |
+| Earlier releases' bugs | 134 of 136 | The setups of `replay_node_keeps_abandoned_map` and `store_hang_exceeds_error_bound` |
+| Further modes: all 9 of `worst` and `wrong_answers`, and 3 of `outages` | 11 of 12 | `kafkajs_unkeyed_retry_stored_twice --kill` |
+
+The table does not count these reruns:
+
+- A copy of `revoked_group_grant_erases_copied_offsets` passed once with `--keep-offsets billing`, and one of `replay_node_keeps_abandoned_map` with `--keep-credentials`.
+- `store_hang_exceeds_error_bound` passed 2 of 2 unchanged runs. Its setup failed in 1 of 2 runs on `bc4f77ff`, and in 6 of 21 runs of instrumented copies on `199502d4`; the other runs passed.
+  In the three failures whose responses were inspected, a read returned records within 30 ms, although the script expects it to need the paused store. Waiting until the store's process had stopped did not prevent the failure (3 of 12 runs). The source of those records was not traced.
+
+`forklog demo` passed once outside the checkout, with a copied binary. Its agents finished 24 of 24 tasks, and it checked 165,025 records without a violation.
+
 ## Seeds and fuzzing
 
 The 150 simulator seeds from 1500000 ran to their end on `77c6302d`, and passed.
