@@ -662,7 +662,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 44 | 3 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 253 | 186 | 44 | 20 | 3 |
+| [Later finds](#later-finds) | 254 | 186 | 44 | 21 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 18 | 18 | 32 | 13 |
 
@@ -675,8 +675,8 @@ The audit, also model-written, read the manual, the tests and the code.
 
 #### The scripts on release 0.5
 
-On `12d53be7`, 41 of the 44 scripts of `worst` passed, all 47 of `wrong_answers`, 42 of the 46 of `outages`, and 134 of the 136 for earlier releases' bugs.
-Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_retry_stored_twice`. Each ran once, on a loaded host.
+On `199502d4`, 41 of the 44 scripts of `worst` passed, all 47 of `wrong_answers`, 42 of the 46 of `outages`, and 134 of the 136 for earlier releases' bugs.
+Of 12 further modes, all passed but the one of `kafkajs_unkeyed_retry_stored_twice`. Each ran once, on a loaded host.
 
 - `kafkajs_unkeyed_retry_stored_twice`, `copy_on_fork_fences_production`, and `cut_off_nodes_serve_dropped_user` for a service, show limits with checked proofs.
 - `dead_replay_node_stops_expiry` and `kafkajs_cannot_commit_after_reconnection` show open bugs.
@@ -831,6 +831,7 @@ Of 12 further modes, all passed on `bc4f77ff` but the one of `kafkajs_unkeyed_re
 | A forced recovery drops a child that inherits none of a freed fork's lost records | Open: shown only with segments that the tester deleted. Its fix stays, since the split stalled without it | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | None |  |
 | `recovery_lowers_offset_with_older_epoch` | Open: a regression since 0.4, by a fix that stays because its bug skipped records | [recovery-loses-topic-unnoticed](restores/recovery-loses-topic-unnoticed.md) | [Expected failure](../../tests/known_bugs/recovery_lowers_offset_with_older_epoch.py) |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
+| `kafkajs_refusals_sustain_themselves` | Open: no fix was attempted. The check that causes it stays, since its bug lost records | [kafkajs-commit-refused-after-replay-join](transactions/kafkajs-commit-refused-after-replay-join.md) | None |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and two that name one leader failed too. A tester found that its proof covers only checks at the commit | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |

@@ -25,7 +25,7 @@ Model-written testers and developers reported these after the fixes. None has a 
 | kafka-python 3.0 stalled on 8 of 16 partitions for at least 90 s, after a node's removal and a hung disk | One recorded history, in which librdkafka had no gap above 12 s. 60 s of kills and pauses did not repeat it |
 | All snapshot copies paused for 33 s | The same history. Each shard had a replica on a slow FUSE disk, and the host was busy |
 | 2 of 33,709 calls of a librdkafka admin client to a live node failed with `_TRANSPORT` when another node stopped | One run on `e094e5c3`, and none of three on `5ae74498`. They probably crossed the close that [ends a connection with its controller](../producers/admin-client-waits-for-removed-controller.md) |
-| A fork by time of a copy that was seconds old was empty instead of refused | Seen once. By reading, the point is the copy's end while the copy has no later record |
+| A fork by time of a copy that was seconds old was empty instead of refused | Seen once. It is probably [a bug that is now fixed](../links/new-copy-forks-deleted-time.md) |
 | A cut-over was refused with timestamps 30 s ahead and an unchanged `retention.ms` | Seen once, after [the check of deleted records](../links/cutover-hides-records-of-old-retention.md) was added |
 | `cluster-map-unconfirmed` remained in a healthy cluster | One run. Only a later map [removes it](../producers/rebuilt-replica-needs-controller.md) |
 | A recovery from a lagging replica of the controller stops uploads until `claim-objects` | Not examined |
@@ -37,6 +37,8 @@ Model-written testers and developers reported these after the fixes. None has a 
 | `cluster remove` exceeded 60 s in `test_growing_restarting_and_shrinking_cause_no_client_error` | Three runs at load averages of 150 to 200, one of them on `91245406` |
 | Beside a follower with a slow link, the producer's rate fell to 6 MB/s after 15 s | 1 of 3 runs on `91245406`. It fell to 0 in both runs of release 0.4 |
 | A node installed three snapshots of one shard in 80 s without catching up | One run on an overloaded host. It also logged the replacement of one missing or truncated object three times |
+| An erased node and a restarted one each installed three or four snapshots of one shard, and were not ready after 120 s | Seeds 701 and 703 on `199502d4`, at load averages of 140 to 270, without a control |
+| The checker's `retention` was violated by 30 records that were 56 s old, with `retention.ms=15000` | Once, in that seed 703, whose aborted fault had left one clock 40 s ahead. No control |
 | After a forced recovery, the retry of a commit that only the lost replicas had can get an abortable error, although intact partitions show its records | By reading `check_decision` |
 | A transaction that is open since release 0.4 has no start term, by which a forced recovery is detected | By reading |
 | A stream with `follow` and `end_offset` can fail after its last record, if a trim or a drop precedes its last read | By reading |
