@@ -79,3 +79,36 @@ These figures are worse in every run of 0.5 than in both undisturbed runs of 0.4
 
 The p99 with agents is 10 ms higher in the second pair and 3 ms lower in the third. Its median was also higher in the previous measurement.
 None of these differences is traced, and two undisturbed pairs cannot separate the small ones from noise. No other load was measured.
+
+## Release 0.5 with its last fixes
+
+The same method, on `199502d4` ("Refuse a kafkajs commit after an addition that a former coordinator can have refused"), with only the row `librdkafka-replay` and no warm-up run.
+For both releases, `measure_host.py` was edited to also print the report's `records_checked` and its count of `agent_errors`. The table has every run, in order.
+
+| `freight`, librdkafka, two replay nodes | Release 0.4 | Release 0.5 |
+| --- | --- | --- |
+| p99 without agents, ms | 20.2, 19.6, 16.8 | 18.1, 30.2, 17.6 |
+| p99 with agents, ms | 65.5, 45.7, 36.3 | 39.7, 52.5, 46.9 |
+| p50 with agents, ms | 20.0, 16.2, 13.5 | 15.1, 17.1, 16.6 |
+| Tasks done, of 100 | 84, 99, 82 | 100, 99, 100 |
+| Tasks refused | 0, 0, 0 | 0, 0, 0 |
+| Agent errors | 16, 1, 18 | 0, 1, 0 |
+| Violations and production errors | 0, 0, 0 | 0, 0, 0 |
+| Records checked | 9,235,524; 9,226,536; 9,229,525 | 9,283,529; 9,226,531; 9,283,530 |
+| Replay, MB/s | 444, 433, 448 | 426, 434, 436 |
+| p99 of a fork's creation, ms | 146, 171, 50 | 323, 78, 168 |
+| p99 to a fork's first record, ms | 372, 387, 282 | 392, 557, 480 |
+| The servers' CPU with agents, cores | 9.0, 9.8, 10.0 | 10.1, 10.0, 10.1 |
+| Cores that other tenants took, with agents | 0.1, 0.5, 0.1 | 0.1, 0.4, 0.1 |
+| The whole run, with the load of its history, s | 86, 87, 86 | 98, 95, 97 |
+| CPU time with the generator, s | 1,534, 1,514, 1,527 | 1,683, 1,600, 1,616 |
+
+In every run, each consumer group checked every acknowledged production record, and no check failed. A task that fails does not finish its own reads and checks, so only
+0.5's first and third runs also checked every record of every task. The messages of the agent errors were not kept, so **the cause of the failed tasks is unknown**, for 0.5's one as for 0.4's 35.
+Release 0.4 finished every task in its eight undisturbed runs above, so these runs do not show that 0.5 finishes more.
+
+- Worse in every run of 0.5 than in any of 0.4: the duration (8 to 12 s, or 9 to 15%, in each pair), the CPU time (6 to 10%), and the p99 to a fork's first record.
+- The median p99 with agents is 46.9 ms against 45.7, within 0.4's range. It is 26 ms lower in the first pair, and 7 and 11 ms higher in the others.
+- The worst run of 0.5 is the second, with a p99 of 30.2 ms without agents and 52.5 ms with them, and the failed task. The worst p99 of a fork's creation is also of 0.5.
+
+None of these differences is traced. The load of 25,000 records a second a node was not repeated.
