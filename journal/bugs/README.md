@@ -683,7 +683,7 @@ Of 12 further modes, all passed but the one of `kafkajs_unkeyed_retry_stored_twi
 - Three scripts fail in their setup by design. The failover of `revoked_group_grant_erases_copied_offsets` needs `--keep-offsets`, and the restore of [`replay_node_keeps_abandoned_map`](restores/replay-node-keeps-abandoned-map.md) needs `--keep-credentials`.
   Both pass with that option. `test_failover_keeps_the_offset_of_a_group_whose_grant_was_revoked` and `test_replay_node_that_was_paused_during_a_restore_serves_no_abandoned_grant` replace them.
   The split of `fork_tails_prolong_split` is refused, which `test_split_is_refused_above_the_default_tail_limit` expects.
-- `store_hang_exceeds_error_bound` failed in its setup, since its records had not been evicted when it read them. It then passed 2 of 2 runs alone on `bc4f77ff`.
+- `store_hang_exceeds_error_bound` failed in its setup, since a read returned records although the store was paused. It then passed 2 of 2 runs. That setup [fails intermittently](../testing/release-0.5-check.md#scripts-and-demo-on-199502d4), also on `bc4f77ff`, and the cause was not traced.
 
 ### Set `worst`
 
@@ -831,7 +831,7 @@ Of 12 further modes, all passed but the one of `kafkajs_unkeyed_retry_stored_twi
 | A forced recovery drops a child that inherits none of a freed fork's lost records | Open: shown only with segments that the tester deleted. Its fix stays, since the split stalled without it | [recovery-empties-split-partitions](restores/recovery-empties-split-partitions.md) | None |  |
 | `recovery_lowers_offset_with_older_epoch` | Open: a regression since 0.4, by a fix that stays because its bug skipped records | [recovery-loses-topic-unnoticed](restores/recovery-loses-topic-unnoticed.md) | [Expected failure](../../tests/known_bugs/recovery_lowers_offset_with_older_epoch.py) |  |
 | A topic's recreation fails the next commit of kafkajs | Open: a regression since 0.4, which accepts that retry and can commit a record twice | [kafkajs-commit-refused-after-recreation](transactions/kafkajs-commit-refused-after-recreation.md) | `test_recreation_fails_no_commit_with_keys` |  |
-| `kafkajs_refusals_sustain_themselves` | Open: no fix was attempted. The check that causes it stays, since its bug lost records | [kafkajs-commit-refused-after-replay-join](transactions/kafkajs-commit-refused-after-replay-join.md) | None |  |
+| `kafkajs_refusals_sustain_themselves` | Open: a regression since 0.4, by a check that stays because its bug lost records | [kafkajs-commit-refused-after-replay-join](transactions/kafkajs-commit-refused-after-replay-join.md) | None |  |
 | `kafkajs_half_open_connection` | Open: an attempt refused transactions without a fault, and two that name one leader failed too. A tester found that its proof covers only checks at the commit | [kafkajs-half-open-connection](transactions/kafkajs-half-open-connection.md) | [Expected failure](../../tests/known_bugs/kafkajs_half_open_connection.py) |  |
 | After an abort, a reconnection fails a whole transaction of kafkajs | Open | [kafkajs-loses-records-after-abort](transactions/kafkajs-loses-records-after-abort.md) | `test_reconnection_after_an_abort_fails_no_send_with_keys` |  |
 | `kafkajs_trailer_hides_refused_batch` | Open | [split-batch-fails-commit-with-api-version](transactions/split-batch-fails-commit-with-api-version.md) | `test_equal_last_record_does_not_replace_an_oversized_batch` |  |

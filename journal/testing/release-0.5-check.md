@@ -30,6 +30,18 @@ the changes to truncated offsets and lost transactions (`2e4c1e98`), the repaire
 
 The [check after the last fixes](release-0.5-histories.md) has its own entry.
 
+## On `bc4f77ff`, and the fixes that followed
+
+| Build | Part | Finds |
+| --- | --- | --- |
+| `bc4f77ff` | The core | `skip_conflicts` promoted a skipped key, and a distant negative offset ignored `end_offset`. A continuous fork's highest timestamp is never found (open) |
+| `bc4f77ff` | Clients | kafka-python 2 hung after an abort. After a change of the partition count, `consume --group` exited, and groups stalled. Python unpacked an argument |
+| `bc4f77ff` | Operators' procedures | A restore rewound a fork's group offsets. Records were skipped in a copy of a recreated topic, and in a topic that a recovery had lost. A new copy made an empty fork. A restore revives a dropped user (open) |
+| `c4076932` | The fixes of links | Three healthy cut-overs waited. A process of release 0.4 blocks a cut-over, and a copy without its source topic refuses forks (both open) |
+| `c4076932` | The fixes of recoveries and of kafkajs's lookups | A drain made a kafkajs commit lack a record, and a stored commit got `NOT_COORDINATOR`. An offset with an earlier log's epoch is lowered (open) |
+| `199502d4` | The fixes of clients | Python misses a key that is an enum's member, and kafkajs's refusals sustain themselves (both open) |
+| `199502d4` | The fixes of groups, promotions, links and splits | Needless refusals of a branch and of `skip_conflicts`, and a recovery that drops an intact child (all open) |
+
 ## Scripts and demo on `199502d4`
 
 The reproduction scripts ran once, 14 at a time, at load averages of up to 260. The same nine failed as on `12d53be7`, with the same symptoms. The [bug index](../bugs/README.md#the-scripts-on-release-05) explains each.
@@ -64,7 +76,6 @@ In an earlier run on a starved host, `node` exceeded its 20 s on the empty input
 - In the recorded histories: forced recovery, backups, upgrades, one-node clusters, and clients other than librdkafka, kafka-python and Java. At load averages above 140, all five long runs exceeded a timeout for a catch-up or a move.
 - In the operators' runs: clients other than librdkafka, and old nodes after `claim-objects`.
 - sarama after a restore. Its commits were imitated with librdkafka.
-- No tester tried the key of kafkajs's lookups for each branch (`bc4f77ff`). The count of partly reserved responses (`4c23e596`) was only read.
 - Without their fixes: `commit_sent_after_the_election_is_not_refused_as_late`, the two unit tests of a sole member's generations, and the three scenarios of `max_split_tails`.
 - Two changes that a repeated split needs have no test: the map without announcements, and a running child's repeated `FinishSplit`.
 - Several [tests of the links' fixes](../bugs/testing/link-tests-on-release-0.4.md) were never seen to fail.

@@ -15,6 +15,6 @@ A join during a transaction still counts as a Metadata response, since the first
 **Cost.** None.
 
 **Open: refusals that sustain themselves.** In a model-written tester's `kafkajs_refusals_sustain_themselves`, 14 producers with one `clientId` write three partitions, and four replay nodes are drained in turn.
-20 to 30 s after the cluster was healthy, 92 to 99% of the commits were refused (3 of 3 runs). With distinct IDs, none was. By the code, `may_have_used_lost_node` counts a replay node's departure for 5 minutes, also after its return.
+20 to 30 s after the cluster was healthy, 92 to 99% of the commits were refused (3 of 3 runs). With distinct IDs (2 runs) or release 0.4 (1 run), none was. By the code, `may_have_used_lost_node` counts a replay node's departure for 5 minutes, also after its return.
 Each producer that replaces a refused one reads Metadata, which refuses the others' open transactions. The check stays, since [its bug](kafkajs-retry-loses-records.md) lost records.
 The script takes about a minute and depends on timing, so it is not among the expected failures.
