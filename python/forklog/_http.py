@@ -54,7 +54,8 @@ def _encode_query(parameters: Mapping[str, Any]) -> str:
             raise InvalidArgumentError(f"{name} must be a single value, but is {value!r}")
         else:
             pairs.append((name, value))
-    return urlencode(pairs)
+    # Without `doseq`, a subclass of `str`, such as an enum, would be sent as its `str()`.
+    return urlencode(pairs, doseq=True)
 
 
 class HttpApi:

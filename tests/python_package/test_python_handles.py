@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import enum
 import itertools
 import subprocess
 import sys
@@ -485,6 +486,13 @@ def test_search_finds_a_header_whose_name_has_an_equals_sign(
         assert [record.value for record in handle.search_records(headers={"a=b": value})] == [
             b"expected"
         ]
+
+
+def test_search_takes_the_text_of_an_enum_key(service: forklog.Client, topic: str) -> None:
+    region = enum.Enum("Region", {"EUROPE": "eu"}, type=str)["EUROPE"]
+    handle = service.get_topic(topic)
+    handle.append_records([{"key": region}])
+    assert [record.key for record in handle.search_records(key=region)] == [b"eu"]
 
 
 def test_search_takes_any_bytes_like_key_as_one_value(service: forklog.Client, topic: str) -> None:
