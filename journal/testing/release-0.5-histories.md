@@ -1,10 +1,14 @@
 # The recorded histories and upgrades of release 0.5
 
-A model-written tester that wrote none of the code checked `12d53be7`. The release differs from it only in the key of kafkajs's coordinator lookups.
+A model-written tester that wrote none of the code checked `199502d4`, with the unchanged binary and that commit's checkers.
 The runner of these histories extends `tests/independent` with checks of fetch sessions, and is not in the repository.
 
-Five runs were started, all five finished, and none had a violation: two upgrades from release 0.4 and three recorded histories with 79 faults in all.
-The binary was unchanged, the checkers were those of 77c6302d, and no limit or timeout was changed. Each run was made once. All nodes ran as separate processes on one shared host with 32 cores.
+Nine runs were started: three upgrades from release 0.4, and six recorded histories with 63 faults in all. **No check found a lost or repeated record.**
+The upgrades and one history had no violation. The other five histories had seven: three timeouts of a catch-up or a move, one late expiry, one known error of librdkafka, and two that the records attribute to the checkers.
+The history of seed 706 was not checked, for lack of time.
+
+Each run was made once, with a new seed, and every run that was started is listed. All nodes ran as separate processes on one host with 32 cores, which CI and builds also used.
+Its load average was above 125 for nearly the whole time, and up to 286. So catch-ups were slow, and the histories have fewer faults and operations than the three on `12d53be7`, which had 79 faults and no violation at load averages up to 131.
 
 ## Upgrade from release 0.4 under load
 
@@ -12,68 +16,87 @@ The binary was unchanged, the checkers were those of 77c6302d, and no limit or t
 - **Load:** idempotent and transactional librdkafka producers, six transactions that stay open throughout, an exactly-once copier, compacted topics, severed and continuous forks, and links in both directions.
 - **Checks:** records are compared with their acknowledgements by a live reader, after the upgrade and the links' cut-over, and again after a backup and restore.
 
-| | Plain | With kills during splits |
-| --- | --- | --- |
-| Faults | 4 restarts with SIGTERM | 4 restarts with SIGKILL, each just after the start of a split |
-| Splits (final shard count) | 4 (7) | 8 (11) |
-| Acknowledged records | 100,988 | 102,412 |
-| Compared records, in 144 comparisons of logs | 426,480 | 425,152 |
-| Transactions committed / aborted on purpose | 957 / 306 | 908 / 331 |
-| Transactions open throughout | 6 | 6 |
-| Forks, severed / continuous | 29 / 1 | 29 / 1 |
-| Failed deliveries, forced aborts, refused forks or splits | 0 | 0 |
-| Duration; load average | 154 s; 77 to 251 | 154 s; 77 to 251 |
-| **Violations** | **0** | **0** |
+| | Plain | With kills during splits | With a rollback |
+| --- | --- | --- | --- |
+| Faults | 4 restarts with SIGTERM | 4 restarts with SIGKILL, each just after the start of a split | 12 restarts with SIGKILL: to 0.5 at protocol version 6, to 0.4, and to 0.5. Each pass erases a disk and drains a node. |
+| Splits (final shard count) | 4 (7) | 8 (11) | 4 (7) |
+| Acknowledged records | 107,953 | 133,820 | 238,146 |
+| Compared records (comparisons of logs) | 439,079 (140) | 508,672 (140) | 1,061,488 (268) |
+| Transactions committed / aborted on purpose | 973 / 330 | 1,042 / 375 | 1,788 / 701 |
+| Transactions open throughout | 6 | 6 | 6 |
+| Forks, severed / continuous | 28 / 1 | 28 / 1 | 60 / 1 |
+| Refused forks | 1 | 1 | 1 |
+| Failed deliveries, forced aborts, refused splits | 0 | 0 | 0 |
+| Duration | 157 s | 194 s | 312 s |
+| **Violations** | **0** | **0** | **0** |
+
+The refused fork is new since `12d53be7`. It was at the end of a linked topic with transactions, after the last node's upgrade and while the link's process was still of release 0.4.
+[The guide](../../docs/guide/links.md) describes that refusal. The next two forks of that topic, with a current process, succeeded.
 
 ## Recorded histories
 
 Each cluster had five storage nodes on FUSE disks that discard unsynced writes at a power loss, two replay nodes, five initial shards, TLS with authentication, racks and a `file://` object store.
 
-### `power` (seed 11, 200 s of faults, load average 49 to 131): 0 violations
+| Seed | Workloads | Faults | Violations |
+| --- | --- | --- | --- |
+| 701 | All four | 2: two power losses of all nodes in a row, and an erased disk. A timeout ended the faults. | **1** (`progress`) |
+| 702 | `transactions` and sessions, with blob files | 19: 3 power losses (one during a split), 3 network partitions (one during a split), 2 slow links, 2 pauses, delayed client requests, an erased disk, a restored copy, a bit flip in a blob file, a wrong clock, an outage of the store, a replica move, a disk limit, and further splits (5 to 11 shards in all) | **1** (`no_spurious_error`) |
+| 703 | `default` and `derived` | 7: 2 power faults (three nodes; all nodes twice in a row), 2 kill faults, a pause, bit flips in a segment, and a wrong clock. A timeout ended the faults. | **2** (`progress`, `retention`) |
+| 704 | All four | 8: 2 power faults (one node; all nodes twice in a row), 3 kill faults, a pause, an erased disk, and an outage of the store | **2** (`single_owner`, `sequential_model`) |
+| 705 | `derived` and `transactions` | 23: 9 power faults (one during a split), 5 network partitions (one during a split), 2 kill faults, 2 pauses, a SIGTERM, a drain with a kill, a restored copy, an outage of the store, and further splits (5 to 11 shards in all) | **0** |
+| 706 | All four, at a quarter of the `default` workload's rate | 4: 3 network partitions, and splits with kills or pauses. A timeout ended the faults. | **1** (`progress`); the other checks did not run |
 
-22 faults of 20 kinds: 5 power losses (three or all nodes, one of them twice in a row), 6 kill faults (one to all storage nodes, and replay nodes), 5 network partitions, a pause, an erased disk, a wrong clock, an outage of the store, a drain with a kill, and splits (5 to 7 shards).
-This seed drew no bit flip and no restored copy.
+| Seed | 701 | 702 | 703 | 704 | 705 |
+| --- | --- | --- | --- | --- | --- |
+| Topics: acknowledged records | 143,105 | | 155,435 | 308,058 | |
+| Topics: records read and compared | 226,927 | | 248,844 | 489,759 | |
+| Topics: severed forks | 52 | | 65 | 118 | |
+| Lineage: sent records | 25,729 | | 32,917 | 61,647 | |
+| Lineage: promoted records | 557 | | 4,122 | 2,616 | |
+| Users and leases: access checks | 2,196 | | 3,725 | 7,058 | |
+| Compaction and links: acknowledged records | 83,629 | | 78,927 | 181,078 | 85,984 |
+| Compaction and links: records read and compared | 438,634 | | 506,331 | 1,062,375 | 435,688 |
+| Compaction and links: checked forks and branches | 147 | | 143 | 356 | 147 |
+| Transactions: committed / aborted | 949 / 441 | 1,955 / 828 | | 2,539 / 1,195 | 1,034 / 473 |
+| Transactions: records read and compared | 109,309 | 183,733 | | 288,699 | 99,376 |
+| Transactions: checked forks and branches | 162 | 231 | | 382 | 143 |
+| Sessions: fetches | 3,389 | 12,210 | | 8,843 | |
+| Sessions: comparisons with the HTTP model | 308 | 3,564 | | 1,716 | |
 
-| Workload | Counts |
+In each of the three checked histories with sessions, that checker detected all 14 planted errors. No node panicked.
+With seed 702, one node logged three errors when it started from a restored copy of its directory, and recovered from its peers. With seed 705, one node logged a missing object, which was not investigated.
+
+### Violations
+
+| Seed | Check | Observation | Assessment |
+| --- | --- | --- | --- |
+| 701 | `progress` | The erased node was not ready after 120 s. It installed four snapshots of shard 2 in two minutes. | An [earlier observation](../bugs/testing/unreproduced-observations.md) on overloaded hosts, and still open. The clients finished. |
+| 703 | `progress` | After only a restart with SIGTERM, a node was not ready after 120 s. It installed three snapshots of shard 0. | The same. Each snapshot was about 1,900 entries after the previous one, so the leader probably truncates its log before the replica has caught up. |
+| 703 | `retention` | With `retention.ms=15000`, 30 records of one partition remained 56 s after their acknowledgement. | The timeout interrupted the clock fault, so one node's clock stayed 40 s ahead. That explains expiry after 55 s, but no control run confirmed it. |
+| 702 | `no_spurious_error` | An `abort_transaction` of librdkafka began as a node was cut off, blocked for 60 s, and ended with `_FENCED`. The transaction was aborted. | It matches the blocked abort of the [known issues](../../docs/known-issues.md). |
+| 704 | `single_owner` | A classic member was assigned a partition 1.6 s before its former owner recorded `leave`. | An error of the checker. That owner had lost its session in a power loss of all nodes, and recorded `lost` 1.4 ms after `leave`. |
+| 704 | `sequential_model` | A fork ended at offset 39 instead of 38, and showed 8 records beyond the model's last stable offset. | An error of the model, which has no transaction timeout. The open transaction was 66 to 71 s old, with a timeout of 60 s, and its producer then got `_FENCED`. The extra offset fits the abort marker. Not repeated. |
+| 706 | `progress` | After splits, a replica's move had not ended after 120 s. Shard 2 had six snapshots installed. | Like seeds 701 and 703. |
+
+### Exemptions
+
+The runner no longer omits the two known librdkafka errors, or the ordering of a group member's `leave` and lost session. These allowances remain, as found by reading the runners and checkers:
+
+| Where | Allowance |
 | --- | --- |
-| Topics, severed forks, groups | 279,593 acknowledged records, 492,056 read and compared, 160 forks, 548 producers, 4,231 offset commits |
-| Continuous forks, promotion, HTTP, MCP | 75,157 sent records, 80 created logs, 1,091 promotion requests with 18,241 promoted records, 1,560 conditional appends, 782 searches |
-| Users, branches, leases | 266 forks, 43 branches, 15,512 access checks, 7,013 keyed appends |
-| Compaction, edits, reruns, queries, links | 138,883 acknowledged records, 989,658 read and compared, 2,723 committed and 1,170 aborted transactions, 350 checked forks and branches, 119 promotions, 47 kills of link processes |
-
-### `network` (seed 12, 240 s of faults, load average 49 to 131): 0 violations
-
-This cluster also used blob files. 32 faults of 21 kinds: 3 power losses (one during a split), 3 slow links, 5 delays or resets of client connections, 3 network partitions, 3 pauses, 2 erased disks, 2 restored copies, 2 bit flips in blob files, 2 wrong clocks, 2 outages of the store, 2 replica moves, a disk limit, and 2 further faults with splits (5 to 11 shards in all).
-
-| Workload | Counts |
-| --- | --- |
-| Transactions (librdkafka, Java) | 9,921 committed and 4,340 aborted transactions, 48,948 committed records, 455,415 read and compared, 309 checked forks and 94 branches, 80 fenced producers |
-| Fetch sessions and HTTP model | 52,602 acknowledged records, 17,662 fetches, 443 committed transactions, 414 deletions of records, 6,274 freshness probes, 13,706 comparisons with the model |
-
-The checker of fetch sessions detected all 14 errors that were planted in its history.
-
-The runner omits two known librdkafka errors, and one ordering of a group member's `leave` and lost session. The histories of `power` and `network` also pass `python -m independent check`, which omits nothing.
-
-In `network`, one node logged two errors for a corrupt blob file when it started from a restored copy of its directory, and recovered from its peers. No node panicked.
-
-### All four workloads together (seed 13, 200 s of faults, load average 54 to 75 during them): 0 violations
-
-25 faults of 21 kinds: 9 power losses (two during splits, two of them twice in a row), 3 kill faults, a SIGTERM, 5 network partitions (one during a split), 2 pauses, bit flips in segments, an erased disk, a wrong clock, an outage of the store, and a drain with a kill. The shards went from 5 to 11.
-
-| Workload | Counts |
-| --- | --- |
-| Topics, severed forks, groups | 323,355 acknowledged records, 620,939 read and compared, 226 forks, 697 producers |
-| Continuous forks, promotion, HTTP, MCP | 100,748 sent records, 95 created logs, 1,337 promotion requests with 20,768 promoted records |
-| Users, branches, leases | 354 forks, 64 branches, 22,996 access checks |
-| Compaction, edits, reruns, queries, links | 169,135 acknowledged records, 1,450,845 read and compared, 3,534 committed and 1,538 aborted transactions, 518 checked forks and branches |
-| Transactions | 6,483 committed and 2,804 aborted transactions, 31,911 committed records, 374,525 read and compared, 275 checked forks and 89 branches |
-| Fetch sessions and HTTP model | 18,010 append requests, 13,997 fetches, 7,590 comparisons with the model; all 14 planted errors detected |
-
-This result is with the runner's omissions. A second check of this history without them was stopped after 30 s for lack of time, and gave no result.
+| History runner | Nodes have 120 s to become ready, instead of the 60 s of `tests/independent`. With 60 s, seed 704 would also violate `progress`: two of its faults took 88 and 71 s. |
+| History runner | After a timeout it injects no further fault, and still checks the history. `minority_refuses` applies only while at most one storage node is available. |
+| Sessions | Retriable errors, the session errors 70 and 106, a failed transaction, HTTP 429 and 503, and a fork that the pin budget refuses are no violations. A replay node may report an old high watermark while the reader is below it. Records below a start offset are taken from their acknowledgements. |
+| `default` | Failed requests are no violations, except for fatal errors, errors of access, and wrong answers about a log's existence. A classic member may lose its session, and a lost assignment does not count for `single_owner`. An unacknowledged commit may take effect late. |
+| `default` | `retention` checks only each partition's last answer, with 15 s of tolerance. ListOffsets for an unknown name is not checked, since librdkafka caches it. The pin budget may refuse a fork. |
+| `transactions` | Errors of producers that are fenced or abandoned on purpose are no violations. A transaction with an unknown outcome may commit or abort. |
+| `derived` | A creation may be refused for seven documented causes, if the request or a fault meets the condition. A branch at a past time may lack the last 15 s. A live reader may miss an expired tombstone, and the check `keys` a record that a pass can have removed. |
+| `default` and `derived` | A continuous fork may stop after a disk fault. No run with these workloads had one. |
+| Upgrade runner | Refused forks and splits, forced aborts of short transactions, and failed deliveries in transactions are counted, and are no violations. The table has those counts. Compacted topics may lack superseded records, and forks the transactions that were open at their creation. |
 
 ## Promises
 
-"Held" means that no check saw a violation. Most checks cover only a part of their promise.
+"Held" means that no check saw a violation, apart from the two errors of the checkers with seed 704. Most checks cover only a part of their promise.
 
 | Result | Promise |
 | --- | --- |
@@ -83,15 +106,16 @@ This result is with the runner's omissions. A second check of this history witho
 | Held | Continuous forks keep one order. Promotions are exactly once, and detect conflicts. |
 | Held | Branches, copied groups, edits, reruns, diffs, searches and SQL agree with the records. |
 | Held | Transactions are atomic, also in forks and with group offsets. Old producers are fenced, and committed readers get no aborted or open record. |
-| Held | A compacted topic keeps each key's latest record, and no pass changes a fork. The two cases that were undecided on 91245406 (an HTTP page, a promotion) did not appear; the checker now allows for a pass in both. |
+| Held | A compacted topic keeps each key's latest record, and no pass changes a fork. |
 | Held | Groups keep their committed offsets, and no partition has two owners. |
 | Held | Links copy committed records at their offsets, and the cut-over loses none. |
 | Held | Splits, moves, drains, wrong clocks and outages of the object store lose nothing. |
 | Held | Grants and revocations apply on each node, and the audit log has each change once. |
-| Held | Release 0.4 upgrades node by node with open transactions. A backup restores the records of topics and forks. |
-| Held | Nodes become ready, and moves and splits end, within the timeouts, at load averages up to 131. |
-| **Broke** | None |
-| Not checked | Catch-up at load averages of 140 to 200, where these histories exceeded their timeouts on 91245406 |
-| Not checked | The memory limit (its three scripts were not repeated), latency, isolation under overload, throughput and scale, quotas and size limits |
-| Not checked | Forced recovery, rollback, upgrades from releases before 0.4, S3, faults in a one-node cluster, the erasure deadline, TLS reload, metrics and deployment files |
-| Not checked | Clients other than librdkafka, kafka-python, Java, HTTP and MCP, among them kafkajs and the Python package; all other promises |
+| Held | Release 0.4 upgrades node by node with open transactions, and can be rolled back at protocol version 6. A backup restores the records of topics and forks. |
+| **Broke** | A node becomes ready within the timeout: seeds 701 and 703, on the overloaded host. So did the end of a move, with seed 706. |
+| **Broke** | No transactional call fails without cause: seed 702, by the known issue of librdkafka. |
+| **Broke** | Expired records are gone within 15 s: seed 703, while a node's clock was 40 s ahead. |
+| Not checked | Catch-up with the `default` workload on a host that is not overloaded. So these runs cannot exclude that it has become slower since `12d53be7`. |
+| Not checked | The memory limit, latency, isolation under overload, throughput and scale, quotas and size limits |
+| Not checked | Forced recovery, upgrades from releases before 0.4, S3, faults in a one-node cluster, the erasure deadline, TLS reload, metrics and deployment files |
+| Not checked | Clients other than librdkafka, kafka-python, Java, HTTP and MCP, among them kafkajs, which the last fixes concern, and the Python package; all other promises |
