@@ -5,7 +5,6 @@ The runner of these histories extends `tests/independent` with checks of fetch s
 
 Nine runs were started: three upgrades from release 0.4, and six recorded histories with 63 faults in all. **No check found a lost or repeated record.**
 The upgrades and one history had no violation. The other five histories had seven: three timeouts of a catch-up or a move, one late expiry, one known error of librdkafka, and two that the records attribute to the checkers.
-The history of seed 706 was not checked, for lack of time.
 
 Each run was made once, with a new seed, and every run that was started is listed. All nodes ran as separate processes on one host with 32 cores, which CI and builds also used.
 Its load average was above 125 for nearly the whole time, and up to 286. So catch-ups were slow, and the histories have fewer faults and operations than the three on `12d53be7`, which had 79 faults and no violation at load averages up to 131.
@@ -44,26 +43,26 @@ Each cluster had five storage nodes on FUSE disks that discard unsynced writes a
 | 703 | `default` and `derived` | 7: 2 power faults (three nodes; all nodes twice in a row), 2 kill faults, a pause, bit flips in a segment, and a wrong clock. A timeout ended the faults. | **2** (`progress`, `retention`) |
 | 704 | All four | 8: 2 power faults (one node; all nodes twice in a row), 3 kill faults, a pause, an erased disk, and an outage of the store | **2** (`single_owner`, `sequential_model`) |
 | 705 | `derived` and `transactions` | 23: 9 power faults (one during a split), 5 network partitions (one during a split), 2 kill faults, 2 pauses, a SIGTERM, a drain with a kill, a restored copy, an outage of the store, and further splits (5 to 11 shards in all) | **0** |
-| 706 | All four, at a quarter of the `default` workload's rate | 4: 3 network partitions, and splits with kills or pauses. A timeout ended the faults. | **1** (`progress`); the other checks did not run |
+| 706 | All four, at a quarter of the `default` workload's rate | 4: 3 network partitions, and splits with kills or pauses. A timeout ended the faults. | **1** (`progress`) |
 
-| Seed | 701 | 702 | 703 | 704 | 705 |
-| --- | --- | --- | --- | --- | --- |
-| Topics: acknowledged records | 143,105 | | 155,435 | 308,058 | |
-| Topics: records read and compared | 226,927 | | 248,844 | 489,759 | |
-| Topics: severed forks | 52 | | 65 | 118 | |
-| Lineage: sent records | 25,729 | | 32,917 | 61,647 | |
-| Lineage: promoted records | 557 | | 4,122 | 2,616 | |
-| Users and leases: access checks | 2,196 | | 3,725 | 7,058 | |
-| Compaction and links: acknowledged records | 83,629 | | 78,927 | 181,078 | 85,984 |
-| Compaction and links: records read and compared | 438,634 | | 506,331 | 1,062,375 | 435,688 |
-| Compaction and links: checked forks and branches | 147 | | 143 | 356 | 147 |
-| Transactions: committed / aborted | 949 / 441 | 1,955 / 828 | | 2,539 / 1,195 | 1,034 / 473 |
-| Transactions: records read and compared | 109,309 | 183,733 | | 288,699 | 99,376 |
-| Transactions: checked forks and branches | 162 | 231 | | 382 | 143 |
-| Sessions: fetches | 3,389 | 12,210 | | 8,843 | |
-| Sessions: comparisons with the HTTP model | 308 | 3,564 | | 1,716 | |
+| Seed | 701 | 702 | 703 | 704 | 705 | 706 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Topics: acknowledged records | 143,105 | | 155,435 | 308,058 | | 232,693 |
+| Topics: records read and compared | 226,927 | | 248,844 | 489,759 | | 331,320 |
+| Topics: severed forks | 52 | | 65 | 118 | | 124 |
+| Lineage: sent records | 25,729 | | 32,917 | 61,647 | | 66,267 |
+| Lineage: promoted records | 557 | | 4,122 | 2,616 | | 9,285 |
+| Users and leases: access checks | 2,196 | | 3,725 | 7,058 | | 10,280 |
+| Compaction and links: acknowledged records | 83,629 | | 78,927 | 181,078 | 85,984 | 144,825 |
+| Compaction and links: records read and compared | 438,634 | | 506,331 | 1,062,375 | 435,688 | 847,294 |
+| Compaction and links: checked forks and branches | 147 | | 143 | 356 | 147 | 279 |
+| Transactions: committed / aborted | 949 / 441 | 1,955 / 828 | | 2,539 / 1,195 | 1,034 / 473 | 2,677 / 1,199 |
+| Transactions: records read and compared | 109,309 | 183,733 | | 288,699 | 99,376 | 265,329 |
+| Transactions: checked forks and branches | 162 | 231 | | 382 | 143 | 340 |
+| Sessions: fetches | 3,389 | 12,210 | | 8,843 | | 7,170 |
+| Sessions: comparisons with the HTTP model | 308 | 3,564 | | 1,716 | | 1,606 |
 
-In each of the three checked histories with sessions, that checker detected all 14 planted errors. No node panicked.
+In each of the four checked histories with sessions, that checker detected all 14 planted errors. No node panicked.
 With seed 702, one node logged three errors when it started from a restored copy of its directory, and recovered from its peers. With seed 705, one node logged a missing object, which was not investigated.
 
 ### Violations
