@@ -662,7 +662,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `worst`](#set-worst): losses, duplicates, crashes and security holes | 44 | 38 | 5 | 0 | 1 |
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 44 | 3 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
-| [Later finds](#later-finds) | 254 | 186 | 44 | 21 | 3 |
+| [Later finds](#later-finds) | 254 | 187 | 44 | 20 | 3 |
 | [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 18 | 18 | 32 | 13 |
 
@@ -822,7 +822,6 @@ Of 12 further modes, all passed but the one of `kafkajs_unkeyed_retry_stored_twi
 | kafka-python's commit hangs once its coordinator refuses a connection | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_kafka_python_commits_after_a_refused_connection` |  |
 | A node's death during its coordinator lookup ends aiokafka's producer | Open: a bug of the client | [clients-recover-slowly](producers/clients-recover-slowly.md) | `test_aiokafka_starts_after_a_lost_coordinator_lookup` |  |
 | `skip_conflicts_refuses_shared_key` | Open: a regression since 0.4, by a fix that stays because its bug promoted skipped keys | [skipped-key-promoted-in-other-partition](promotion/skipped-key-promoted-in-other-partition.md) | [Expected failure](../../tests/known_bugs/skip_conflicts_refuses_shared_key.py) |  |
-| `python_search_misses_enum_key` | Open: a regression since 0.4. Its correction of one line is in the entry | [python-unpacks-arguments](python/python-unpacks-arguments.md) | [Expected failure](../../tests/known_bugs/python_search_misses_enum_key.py) |  |
 | `max_timestamp_of_fork_never_answered` | Open: no fix was built | [max-timestamp-lookup-never-ends](reads/max-timestamp-lookup-never-ends.md) | [Expected failure](../../tests/known_bugs/max_timestamp_of_fork_never_answered.py) |  |
 | `pins_block_production_beside_free_nodes` | Open: no fix was attempted | [pins-block-production](resources/pins-block-production.md) | `replicas_that_a_fork_fills_move_to_larger_nodes` |  |
 | `small_response_keeps_whole_requests` | Open: no fix was built | [unsent-batches-keep-entries](resources/unsent-batches-keep-entries.md) | [Expected failure](../../tests/known_bugs/small_response_keeps_whole_requests.py) |  |
@@ -985,6 +984,7 @@ Of 12 further modes, all passed but the one of `kafkajs_unkeyed_retry_stored_twi
 | A refused `Fork.drop()` hid the records that it had discarded | Fixed | [python-refused-drop-hides-records](python/python-refused-drop-hides-records.md) | `test_refused_drop_keeps_the_failures_of_its_fork` | None |
 | `python_replay_hides_recreation` | Fixed | [python-replay-hides-recreation](python/python-replay-hides-recreation.md) | `test_replay_does_not_end_at_the_end_of_a_recreated_topic` | One request |
 | `python_append_ignores_proxy_error` | Fixed | [python-takes-proxy-error-for-success](python/python-takes-proxy-error-for-success.md) | `test_response_of_a_proxy_is_no_success` | None |
+| `python_search_misses_enum_key` | Fixed: no release has it | [python-unpacks-arguments](python/python-unpacks-arguments.md) | `test_search_takes_the_text_of_an_enum_key` | None |
 | Python unpacked an argument as a sequence | Fixed | [python-unpacks-arguments](python/python-unpacks-arguments.md) | `test_search_takes_any_bytes_like_key_as_one_value`, `test_argument_of_another_shape_is_refused_instead_of_unpacked` | A collection is refused, also with one element |
 | `pool_loses_records_after_thread_append` | Fixed | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_delivers_or_reports_the_records_of_its_tasks` | In a daemonic process, a round trip for each record outside a `with` block |
 | `pool_terminate_hangs_after_append` | Fixed: the handler was reverted | [terminated-pool-worker](python/terminated-pool-worker.md) | `test_pool_terminates_a_worker_that_holds_the_interpreter_lock` | None |

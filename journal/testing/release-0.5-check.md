@@ -39,7 +39,7 @@ The [check after the last fixes](release-0.5-histories.md) has its own entry.
 | `bc4f77ff` | Operators' procedures | A restore rewound a fork's group offsets. Records were skipped in a copy of a recreated topic, and in a topic that a recovery had lost. A new copy made an empty fork. A restore revives a dropped user (open) |
 | `c4076932` | The fixes of links | Three healthy cut-overs waited. A process of release 0.4 blocks a cut-over, and a copy without its source topic refuses forks (both open) |
 | `c4076932` | The fixes of recoveries and of kafkajs's lookups | A drain made a kafkajs commit lack a record, and a stored commit got `NOT_COORDINATOR`. An offset with an earlier log's epoch is lowered (open) |
-| `199502d4` | The fixes of clients | Python misses a key that is an enum's member, and kafkajs's refusals sustain themselves (both open) |
+| `199502d4` | The fixes of clients | Python missed a key that is an enum's member. kafkajs's refusals sustain themselves (open) |
 | `199502d4` | The fixes of groups, promotions, links and splits | Needless refusals of a branch and of `skip_conflicts`, and a recovery that drops an intact child (all open) |
 
 ## Scripts and demo on `199502d4`

@@ -11,8 +11,3 @@
 **Correction.** The first fix dropped `doseq`, so a member of a `(str, Enum)` was sent as `Region.EUROPE`, and a search missed its key. A model-written tester found that.
 
 **Test.** `pytest::test_search_takes_the_text_of_an_enum_key`, `pytest::test_search_takes_any_bytes_like_key_as_one_value`, `pytest::test_argument_of_another_shape_is_refused_instead_of_unpacked`.
-
-**Open: a regression of this fix.** A model-written tester showed that `search_records` finds nothing for a key that is a member of a `(str, Enum)` class, and refuses such a `partitioner` (2 of 2 runs).
-By the code, `list_forks(topic=)` is affected too. Without `doseq`, `urlencode` sends `str(value)`, which is the member's name. The script `python_search_misses_enum_key` is an expected failure.
-With `urlencode(pairs, doseq=True)`, it passed on a copy of the package. The tester judged the regression slightly worse than the fixed bug, since its argument is valid and worked before.
-The fix stays only because the code of release 0.5 was final by then.

@@ -37,8 +37,9 @@ Model-written testers and developers reported these after the fixes. None has a 
 | `cluster remove` exceeded 60 s in `test_growing_restarting_and_shrinking_cause_no_client_error` | Three runs at load averages of 150 to 200, one of them on `91245406` |
 | Beside a follower with a slow link, the producer's rate fell to 6 MB/s after 15 s | 1 of 3 runs on `91245406`. It fell to 0 in both runs of release 0.4 |
 | A node installed three snapshots of one shard in 80 s without catching up | One run on an overloaded host. It also logged the replacement of one missing or truncated object three times |
-| An erased node and a restarted one each installed three or four snapshots of one shard, and were not ready after 120 s | Seeds 701 and 703 on `199502d4`, at load averages of 140 to 270, without a control |
+| An erased node and a restarted one each installed three or four snapshots of one shard, and were not ready after 120 s | Seeds 701 and 703 on `199502d4`, at load averages of 140 to 270, without a control. In seed 706, a move did not end after six snapshots |
 | The checker's `retention` was violated by 30 records that were 56 s old, with `retention.ms=15000` | Once, in that seed 703, whose aborted fault had left one clock 40 s ahead. No control |
+| The checks `sequential_model` and `single_owner` were violated | Once each, in seed 704 on `199502d4`. The records [attribute both to the checkers](../../testing/release-0.5-histories.md), which were not changed: the model has no transaction timeout, and a member's `leave` preceded its `lost` |
 | After a forced recovery, the retry of a commit that only the lost replicas had can get an abortable error, although intact partitions show its records | By reading `check_decision` |
 | A transaction that is open since release 0.4 has no start term, by which a forced recovery is detected | By reading |
 | A stream with `follow` and `end_offset` can fail after its last record, if a trim or a drop precedes its last read | By reading |
