@@ -663,7 +663,7 @@ The audit, also model-written, read the manual, the tests and the code.
 | [Set `wrong_answers`](#set-wrong_answers) | 47 | 44 | 3 | 0 | 0 |
 | [Set `outages`](#set-outages): hangs, stops of production and the memory limit | 46 | 37 | 7 | 1 | 1 |
 | [Later finds](#later-finds) | 254 | 187 | 44 | 20 | 3 |
-| [Other reports](#other-reports), without a script | 16 | 12 | 2 | 1 | 1 |
+| [Other reports](#other-reports), without a script | 17 | 12 | 2 | 2 | 1 |
 | [The audit of 0.4.0](#audit-losses), some of whose rows the scripts show too | 81 | 18 | 18 | 32 | 13 |
 
 - A row with several scripts counts once for each. The test of an open bug, and that of a remainder, is an expected failure, unless its row says otherwise. A remainder that was found by reading or reasoning has none.
@@ -1075,6 +1075,7 @@ Of 12 further modes, all passed but the one of `kafkajs_unkeyed_retry_stored_twi
 | A producer that sends nothing stays on a paused replay node | Open: its attempted fix failed | [full-producer-stays-on-paused-node](replay-nodes/full-producer-stays-on-paused-node.md) | `test_waiting_producer_leaves_a_paused_replay_node` |  |
 | A test's seventh node used another worker's ports | Fixed | [seven-nodes-share-ports](testing/seven-nodes-share-ports.md) | `test_paused_link_stops_after_a_forced_recovery_of_its_source` | None |
 | In simulator seeds 910095, 700022 and 713466, a move did not end within 120 s | Fixed | [short-lived-topics-move-replicas](membership/short-lived-topics-move-replicas.md), [small-segments-wait-for-syncs](membership/small-segments-wait-for-syncs.md) | `short_lived_topics_move_no_replica`, `small_segments_are_copied_and_deleted_concurrently_on_slow_disks` | A new topic can be balanced up to `load_window_ms` later; more concurrent syncs |
+| In simulator seed 1600176, two moves did not end within 120 s | Open: not traced | [moves-stall-after-snapshots](membership/moves-stall-after-snapshots.md) | None | None |
 | Agents that reuse names through shared admin clients are refused | Proven unfixable | [active-admin-refused-after-reuse](reused-names/active-admin-refused-after-reuse.md), [strict-rules-refuse-admin-clients](late-requests/strict-rules-refuse-admin-clients.md) | [`active_admin_refused_after_reuse`](../../tests/known_bugs/active_admin_refused_after_reuse.py) |  |
 | The manual contradicted itself, its help texts or its defaults in 43 places | Partly fixed: its entry has the state of each | [manual-contradictions](testing/manual-contradictions.md) | None | None |
 | A trim during its creation made a rerun skip input | Fixed | [trim-passes-rerun-input](forks/trim-passes-rerun-input.md) | `rerun_has_its_input_without_a_copied_offset_or_is_refused` | One offset for each partition in the command |

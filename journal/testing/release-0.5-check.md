@@ -64,7 +64,7 @@ The table does not count these reruns:
 
 ## Seeds and fuzzing
 
-The 150 simulator seeds from 1500000 ran to their end on `77c6302d`, and passed.
+The 150 simulator seeds from 1500000 ran to their end on `77c6302d`, and passed. Of the first 752 seeds from 1600000 that ended on `199502d4`, [one failed](../bugs/membership/moves-stall-after-snapshots.md).
 
 `scripts/fuzz 120` ran all 15 targets on `77c6302d`, without a finding. The counts of inputs ranged from 2,687 (`http`) and 4,704 (`node`) to 1.7 million, so those two were barely explored.
 In an earlier run on a starved host, `node` exceeded its 20 s on the empty input, while its cluster started.
